@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 """soak-lost.py SEED SECONDS timeout=SECONDS: two guests cross, and one host is lost for good at a random moment. It is replaced only after the verdict.
 
-The guest that was leaving the survivor runs on there, or has gone with a call that said so, or is held with a call that says so.
+The guest that was leaving the survivor runs on there, or has gone with a call that said so, or is held with a call that waits for the operator.
 The one that was arriving runs with every page right, or is gone. Nothing else is left, and both names can be booted again."""
 from rig import *
 import collections, random
@@ -33,9 +33,11 @@ def test():
         if is_restarted := rng.random() < 0.3:
             survivor.kill("agent"), survivor.start("agent")
         nova, wrong = moves["leaving"], []
-        is_settled = lambda: nova.said and all(survivor.phase(it) in (None, "completed", "failed", "cancelled") for it in homes)
+        holds = lambda: any(it["spec"]["name"] == "leaving" and it["state"] == "held" for it in survivor.report()["vms"])
+        is_settled = lambda: (nova.said or holds()) and all(survivor.phase(it) in (None, "completed", "failed", "cancelled") for it in homes)
         wrong += ["a move does not end"] * (not wait(is_settled, PATIENCE))
-        is_held = "kept paused" in (nova.said or "")
+        is_held = holds()
+        wrong += ["a call has ended with no word of its guest"] * bool(is_held and nova.said)
         wanted = {"leaving": ["gone" if nova.said == "success" else "paused" if is_held else "running"], "arriving": ["gone", "running"]}
         look = lambda vm: survivor.state(vm).split()[0] if survivor.qemu(vm) else "gone"
         wait(lambda: all(look(vm) in wanted[vm] for vm in homes), 40)
@@ -52,6 +54,8 @@ def test():
             said = survivor.sh(f"{W}/decant vm resolve leaving --{how} --local={survivor.dir}/agent.toml", check=False)
             if not wait(lambda: look("leaving") == ("gone" if ran_there else "running"), 40):
                 wrong.append(f"--{how} leaves it {look('leaving')}: {said}")
+            elif wait(lambda: nova.said, 60) in (None, "success"):
+                wrong.append("the call does not fail")
             elif not ran_there and Mailbox(survivor, "leaving").wrong_pages():
                 wrong.append("the resumed copy has a wrong page")
         if wrong:

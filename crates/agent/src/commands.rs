@@ -29,7 +29,7 @@ use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-pub use self::proxied::{CannotCarry, StartError};
+pub use self::proxied::{Answer, CannotCarry, StartError};
 use crate::config::Config;
 use crate::domains::{Engines, FormerMoves, ShutDown, StartLock};
 use crate::epochs::{is_impossible, now_ms};

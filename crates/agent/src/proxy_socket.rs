@@ -15,7 +15,7 @@ use decant_trust::Identity;
 use serde::Serialize;
 
 use crate::Error;
-use crate::commands::{Agent, CannotCarry, StartError};
+use crate::commands::{Agent, Answer, CannotCarry, StartError};
 use crate::config::Config;
 use crate::files::unusable;
 use crate::peers::Peers;
@@ -23,6 +23,9 @@ use crate::peers::Peers;
 /// A proxy outlives an upgrade, and may then ask to leave a migration to libvirt.
 const UNKNOWN_REQUEST: &str = "decant's agent does not serve what its proxy asks for; use --live --p2p, \
                                and restart decant-proxy, which is of another release";
+
+/// How often the destination of a move in doubt is asked.
+const DOUBT_INTERVAL: Duration = Duration::from_millis(500);
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -99,25 +102,45 @@ fn answer(agent: &Agent, peers: &Peers, socket: &UnixStream) -> io::Result<()> {
         },
     };
     // Nobody is left to record where the guest went. After the commit it goes all the same.
-    follow(agent, socket, id).inspect_err(|_| _ = agent.steer_proxied(id, Steer::Cancel))
+    follow(agent, peers, socket, id).inspect_err(|_| _ = agent.steer_proxied(id, Steer::Cancel))
 }
 
-fn follow(agent: &Agent, mut socket: &UnixStream, id: MigrationId) -> io::Result<()> {
+fn follow(
+    agent: &Agent,
+    peers: &Peers,
+    mut socket: &UnixStream,
+    id: MigrationId,
+) -> io::Result<()> {
     socket.set_read_timeout(Some(UPDATE_INTERVAL))?;
-    let mut last = None;
+    let (mut last, mut has_warned) = (None, false);
     loop {
         let Some((migration, is_handed_back)) = agent.proxied_status(id) else {
             let why = "decant's agent was restarted, and has no record of the migration";
             return send(socket, &Update::Ended(Outcome::Failed(why.into())));
         };
         let is_over = migration.phase.is_over() && is_handed_back;
+        let is_in_doubt = (migration.failure.as_ref())
+            .is_some_and(|failure| failure.vm_outcome == VmOutcome::InDoubt);
+        let answer = (is_over && is_in_doubt).then(|| agent.look_into(&migration, peers));
         let progress =
             progress(&migration, agent.disk_progress(id), is_over && agent.holds_copy_of(id));
         if last.replace(progress) != Some(progress) {
             send(socket, &Update::Progress(progress))?;
         }
-        if is_over {
-            return send(socket, &Update::Ended(outcome(migration, progress.is_held)));
+        match answer {
+            Some(Answer::Moved) => return send(socket, &Update::Ended(Outcome::Completed)),
+            Some(Answer::NotYet) if !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!(
+                    vm = migration.vm,
+                    "the call waits for the destination's word, or for `decant vm resolve --local`"
+                );
+                socket.set_read_timeout(Some(DOUBT_INTERVAL))?;
+            }
+            Some(Answer::NotYet) => {}
+            _ if is_over => {
+                return send(socket, &Update::Ended(outcome(migration, progress.is_held)));
+            }
+            _ => {}
         }
         // The proxy says no more, so this is a sleep that its death cuts short.
         if socket.read(&mut [0]).is_ok() {
@@ -170,7 +193,7 @@ fn outcome(migration: Migration, is_held: bool) -> Outcome {
             "the guest may have run on the destination, so it is kept paused here until \
              `decant vm resolve --local`"
         }
-        VmOutcome::InDoubt => "the guest may run on the destination, and has no copy here",
+        VmOutcome::InDoubt => "the guest may have run on the destination; see both hosts",
         VmOutcome::Lost => "the guest is lost",
     };
     Outcome::Failed(format!("{message}; {guest}"))

@@ -18,6 +18,9 @@ pub fn forced_marker(uuid: impl std::fmt::Display) -> std::path::PathBuf {
     format!("/run/libvirt/decant-forced-{uuid}").into()
 }
 
+/// What the proxy writes to the [`forced_marker`]. For a cloud's guest the agent makes an empty one.
+pub const FORCED_BY_CALLER: &str = "caller";
+
 /// From the proxy, or from root.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

@@ -690,6 +690,7 @@ impl Mover for Departure {
         self.hashed.lock().take();
         if end == End::Runs {
             self.resume()
+                .and_then(|()| suspension::undo_force(&self.copy))
                 .and_then(|()| self.stop_sampling())
                 .or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) })?;
         }

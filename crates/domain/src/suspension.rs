@@ -6,9 +6,11 @@
 
 use std::fs;
 
-use decant_api::proxy::forced_marker;
-use decant_libvirt::{Domain, DomainXml};
+use decant_api::proxy::{FORCED_BY_CALLER, forced_marker};
+use decant_libvirt::{Domain, DomainXml, PauseReason, State};
+use decant_vmm::Error;
 
+use crate::copy::DomainCopy;
 use crate::read_status;
 
 /// Begins the state of QEMU's stream, which is Perform's cookie.
@@ -20,6 +22,19 @@ const DESCRIPTIONS: [&[u8]; 2] = [b"\0\0\0\x02{}", b"\0\0\0\x12{\"suspended\":tr
 pub(crate) fn begin(domain: &Domain, xml: &DomainXml<'_>) -> std::io::Result<()> {
     end(domain);
     xml.cloud().map_or(Ok(()), |_| fs::write(forced_marker(domain.uuid), ""))
+}
+
+/// For a guest that stays: undoes a suspend by which its caller meant to force the move through. If the
+/// move's job had gone with its agent by then, libvirt has taken that for any user's.
+pub(crate) fn undo_force(copy: &DomainCopy) -> Result<(), Error> {
+    let marker = fs::read_to_string(forced_marker(copy.domain.uuid));
+    if copy.stays_paused() || !marker.is_ok_and(|text| text == FORCED_BY_CALLER) {
+        return Ok(());
+    }
+    copy.ask("resume", |connection, domain| match connection.state(domain)? {
+        State::Paused(PauseReason::User) => connection.resume(domain),
+        _ => Ok(()),
+    })
 }
 
 pub(crate) fn end(domain: &Domain) {

@@ -230,7 +230,8 @@ impl Move {
         Label { migration: self.id().0, epoch: self.0.attempt.epoch }
     }
 
-    pub(crate) fn address(&self) -> Option<SocketAddr> {
+    /// Where a source reaches its destination's streams.
+    pub fn address(&self) -> Option<SocketAddr> {
         self.0.state.lock().record.address
     }
 

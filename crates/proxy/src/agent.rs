@@ -52,6 +52,13 @@ impl Agent {
         answer.unwrap_or_else(|error| Err(format!("decant's agent does not answer: {error}")))
     }
 
+    /// As [`Self::steer`], but it waits for a frozen agent, which could still commit the move.
+    pub fn cancel_patiently(&self, id: MigrationId) -> bool {
+        let answer =
+            self.ask(&Request::Steer(id, Steer::Cancel)).and_then(|mut answers| answers.read());
+        matches!(answer, Ok(Ok::<(), String>(())))
+    }
+
     /// Cancels a move that the proxy does not know of. Without an agent there is libvirt's word alone.
     pub fn abort(&self, domain: Uuid) -> Result<(), String> {
         self.ask_briefly(&Request::Abort(domain.to_string())).unwrap_or(Ok(()))

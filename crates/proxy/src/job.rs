@@ -198,16 +198,20 @@ impl Job {
 
     /// Waits until the engine has begun, and passes `steer` on.
     pub fn steer(&self, steer: Steer) -> Result<(), String> {
-        let mut state = self.state.lock();
-        self.changed.wait_while(&mut state, |it| it.progress.is_none() && it.outcome.is_none());
-        let has_begun = state.progress.is_some();
-        drop(state);
         match steer {
-            _ if has_begun => self.agent.steer(self.id, steer),
+            _ if self.await_begin() => self.agent.steer(self.id, steer),
             Steer::StartPostcopy => Err("the migration has not begun".into()),
             // The move was refused, so there is nothing to cancel or to limit.
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether the engine has begun, once it has, or the move was refused.
+    fn await_begin(&self) -> bool {
+        let mut state = self.state.lock();
+        self.changed
+            .wait_while(&mut state, |state| state.progress.is_none() && state.outcome.is_none());
+        state.progress.is_some()
     }
 
     /// `None` until the engine has begun.
@@ -226,9 +230,12 @@ impl Job {
         !has_begun || !has_ended && self.agent.steer(self.id, Steer::Cancel).is_ok()
     }
 
-    /// Has the job cancelled once an agent is back, if it still can be.
-    pub fn cancel_later(&self) {
-        self.state.lock().is_abandoned = true;
+    /// Once this returns, the move is cancelled or committed, or its agent has died. The next agent
+    /// then cancels it, if it still can.
+    pub fn cancel(&self) {
+        if self.await_begin() && !self.agent.cancel_patiently(self.id) {
+            self.state.lock().is_abandoned = true;
+        }
     }
 
     pub fn on_switched(&self) {

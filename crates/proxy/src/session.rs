@@ -15,7 +15,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use decant_api::proxy::{Order, STAYED, Steer};
+use decant_api::proxy::{FORCED_BY_CALLER, Order, STAYED, Steer, forced_marker};
 use decant_libvirt::Uuid;
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::{Decoder, Encoder};
@@ -191,7 +191,7 @@ impl Session {
                 })
             }
             (Call::Suspend(uuid), job) if job.is_some() || self.caller.is_moving(uuid) => {
-                if let Err(error) = std::fs::write(decant_api::proxy::forced_marker(uuid), "") {
+                if let Err(error) = std::fs::write(forced_marker(uuid), FORCED_BY_CALLER) {
                     tracing::warn!(%uuid, %error, "the guest will stay paused after its move");
                 }
                 self.forward(&message, &[])

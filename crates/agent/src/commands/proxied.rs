@@ -2,6 +2,7 @@
 
 mod arrival;
 mod departure;
+mod doubt;
 mod obstacle;
 mod source_probe;
 mod unused_arrivals;
@@ -18,6 +19,7 @@ use decant_engine::DestinationStep;
 use decant_http::Caller;
 use decant_trust::Identity;
 
+pub use self::doubt::Answer;
 pub use self::obstacle::{CannotCarry, StartError};
 use super::Agent;
 use crate::domains::leftover;
@@ -179,7 +181,7 @@ impl Agent {
     }
 
     /// Gives a domain's entry once that `is_ready`, or after a while.
-    fn await_entry(&self, uuid: &str, is_ready: fn(Option<&Entry>) -> bool) -> Option<Entry> {
+    fn await_entry(&self, uuid: &str, is_ready: impl Fn(Option<&Entry>) -> bool) -> Option<Entry> {
         let deadline = Instant::now() + INVENTORY_TIMEOUT;
         let is_it = |entry: &&Entry| entry.spec.domain().is_some_and(|it| it.uuid == uuid);
         loop {

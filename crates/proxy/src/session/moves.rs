@@ -116,9 +116,7 @@ impl Session {
         // libvirtd has let this caller begin the move, and a hang-up would cancel it too.
         self.ask(call, move |this, reply| {
             this.serve(reply, move |this, reply| {
-                if job.steer(Steer::Cancel).is_err() {
-                    job.cancel_later();
-                }
+                job.cancel();
                 this.reply(&reply, 0, Encoder::default());
             })
         })

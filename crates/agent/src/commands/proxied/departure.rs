@@ -14,7 +14,7 @@ use decant_domain::workarounds::interrupts;
 use decant_domain::{Definition, Departure, End, Examined, LIBRARIES, Libvirt, Mover};
 use decant_engine::Guest;
 use decant_http::AgentClient;
-use decant_libvirt::{Domain, DomainXml, XmlView, flags};
+use decant_libvirt::{Domain, DomainXml, PauseReason, State, XmlView, flags};
 use decant_trust::Principal;
 use decant_vmm::Vmm;
 use decant_vmm::disks::Marks;
@@ -32,8 +32,8 @@ use crate::peers::{Destination, PeerError, Peers};
 /// How long a destination that may be preparing is asked for its answer.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How much longer than the destination the source waits in postcopy. The source's timeout fails the
-/// call, after which a cloud takes the guest for the source's. It must not still be saved there.
+/// How much longer than the destination the source waits in postcopy, before an operator may resolve
+/// its copy.
 const SOURCE_GRACE_MS: u64 = 10_000;
 
 /// One caller's move, until a carrier has it. The VM's lock is held.
@@ -63,9 +63,7 @@ impl Agent {
                        the agents certificates, or leave out --tls and --tunnelled";
             return Err(invalid(why).into());
         }
-        let entry =
-            self.await_entry(&order.uuid, |it| it.is_some_and(|it| it.state == CopyState::Running));
-        let Entry { spec, epoch, .. } = entry.ok_or(RequestError::Unknown(order.uuid.clone()))?;
+        let Entry { spec, epoch, .. } = self.await_departing(&order.uuid)?;
         let (libvirt, domain) = (self.libvirt()?, handle_of(&spec)?);
         let name = spec.name.clone();
         if order.destination_name.as_ref().is_some_and(|wanted| *wanted != name) {
@@ -104,6 +102,21 @@ impl Agent {
             }
             (outcome, _) => outcome,
         }
+    }
+
+    /// The domain's entry, once that has caught up with a start, a suspend or a resume that its caller has
+    /// just made. The move would fail if the entry changed while it is set up.
+    fn await_departing(&self, uuid: &str) -> Result<Entry, Problem> {
+        let unknown = || RequestError::Unknown(uuid.into());
+        let is_here =
+            |entry: Option<&Entry>| entry.is_some_and(|entry| entry.state == CopyState::Running);
+        let entry = self.await_entry(uuid, is_here).ok_or_else(unknown)?;
+        let domain = handle_of(&entry.spec)?;
+        let state = self.libvirt()?.connect().and_then(|mut connection| connection.state(&domain));
+        let is_paused = state.map_err(internal)? == State::Paused(PauseReason::User);
+        let is_current =
+            |entry: Option<&Entry>| entry.is_none_or(|entry| entry.spec.is_paused() == is_paused);
+        Ok(self.await_entry(uuid, is_current).ok_or_else(unknown)?)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A cloud takes a failed call for a guest that has stayed. The source's timeout proves no such thing: the
 //! destination may have every page, or may still be waiting for the last. So the call stays open until the
-//! destination's word, or an operator's. See `journal/bug-up3-refusing-cut.md`.
+//! destination's word, or an operator's. See `journal/bug-up3-cut-that-refuses.md`.
 
 use std::time::{Duration, Instant};
 
@@ -19,9 +19,9 @@ const TIDY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the caller is to hear.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubt {
+pub enum Answer {
     /// Nothing yet.
-    Lasts,
+    NotYet,
     /// Success: the destination has the whole guest.
     Moved,
     /// A failure.
@@ -29,39 +29,41 @@ pub enum Doubt {
 }
 
 /// `word` is the destination's, if that answers. A copy that is no longer held has had an operator's.
-fn judge(word: Option<Arrival>, is_held: bool) -> Doubt {
+fn judge(word: Option<Arrival>, is_held: bool) -> Answer {
     match word {
-        Some(Arrival::Completed) => Doubt::Moved,
-        None | Some(Arrival::Pending) if is_held => Doubt::Lasts,
-        _ => Doubt::Failed,
+        Some(Arrival::Completed) => Answer::Moved,
+        None | Some(Arrival::Pending) if is_held => Answer::NotYet,
+        _ => Answer::Failed,
     }
 }
 
 impl Agent {
     /// Asks the destination of a move that has ended in doubt. If that has the guest, it ends this host's copy.
-    pub fn look_into(&self, migration: &Migration, peers: &Peers) -> Doubt {
+    pub fn look_into(&self, migration: &Migration, peers: &Peers) -> Answer {
         let Migration { id, vm, destination, .. } = migration;
         let moving = self.engine.moves().into_iter().find(|moving| moving.id() == *id);
-        let Some(address) = moving.and_then(|moving| moving.address()) else { return Doubt::Failed };
+        let Some(address) = moving.and_then(|moving| moving.address()) else {
+            return Answer::Failed;
+        };
         let word = peers.arrival(destination, &address.ip().to_string(), *id).ok();
         let entry = self.fresh_host().inventory.entries.get(vm).cloned();
         let entry = entry.filter(|entry| entry.attempt == Some(*id));
         let is_held = self.holds_copy_of(*id);
         match (judge(word, is_held), entry) {
-            (Doubt::Moved, Some(entry)) if is_held => {
+            (Answer::Moved, Some(entry)) if is_held => {
                 let discard = Resolve { epoch: entry.epoch, resume: false, is_elsewhere: true };
                 match self.resolve(vm, discard) {
                     Ok(()) => await_tidied(*id),
                     Err(error) => {
                         tracing::warn!(vm, %error, "cannot end the copy of a guest that has moved");
-                        return Doubt::Lasts;
+                        return Answer::NotYet;
                     }
                 }
-                Doubt::Moved
+                Answer::Moved
             }
             // An operator has resumed the copy, so a success would hide that two may run.
-            (Doubt::Moved, Some(entry)) if !entry.has_failed() => Doubt::Failed,
-            (doubt, _) => doubt,
+            (Answer::Moved, Some(entry)) if !entry.has_failed() => Answer::Failed,
+            (answer, _) => answer,
         }
     }
 }
@@ -79,10 +81,10 @@ mod tests {
 
     #[test]
     fn only_a_word_ends_a_doubt() {
-        assert_eq!(judge(None, true), Doubt::Lasts);
-        assert_eq!(judge(Some(Arrival::Pending), true), Doubt::Lasts);
-        assert_eq!(judge(Some(Arrival::Completed), true), Doubt::Moved);
-        assert_eq!(judge(Some(Arrival::Unknown), true), Doubt::Failed);
-        assert_eq!(judge(None, false), Doubt::Failed);
+        assert_eq!(judge(None, true), Answer::NotYet);
+        assert_eq!(judge(Some(Arrival::Pending), true), Answer::NotYet);
+        assert_eq!(judge(Some(Arrival::Completed), true), Answer::Moved);
+        assert_eq!(judge(Some(Arrival::Unknown), true), Answer::Failed);
+        assert_eq!(judge(None, false), Answer::Failed);
     }
 }
