@@ -153,7 +153,6 @@ impl Survey {
     /// Clears up after the copies that have ended. Only the agent knows which ones a move still has.
     pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
         KeptOwners::check_all();
-        crate::disks::pins::Pins::clear_up(&mut self.connection);
         definition_probe::remove_leftover(&mut self.connection);
         if let Err(error) = crate::destination::fleeting::clear_up(&mut self.connection) {
             tracing::warn!(%error, "cannot clear up an arrived domain's definition");

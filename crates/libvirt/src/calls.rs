@@ -288,13 +288,6 @@ impl Connection {
         Ok((kind != 0).then_some(stats))
     }
 
-    /// Whether the domain's job is a migration from this host that has been aborted, and has yet to end.
-    pub fn is_migration_aborted(&mut self, domain: &Domain) -> Result<bool, Error> {
-        const CANCELLED: u32 = 5;
-        let (kind, stats) = self.job_stats(domain, false)?;
-        Ok(kind == CANCELLED && stats.is_outgoing_migration())
-    }
-
     /// A job's `virDomainJobType`, and its statistics.
     fn job_stats(&mut self, domain: &Domain, completed: bool) -> Result<(u32, JobStats), Error> {
         let reply = self.call(GET_JOB_STATS, domain.encode().u32(completed.into()))?;

@@ -143,11 +143,6 @@ impl Connection {
         &self.history
     }
 
-    /// Gives the [history](Self::history), and begins it anew.
-    pub fn take_history(&mut self) -> Vec<Lifecycle> {
-        std::mem::take(&mut self.history)
-    }
-
     /// Whether the first [end](Lifecycle::Ended) in that history was a Destroy call's.
     pub fn was_destroyed(&self) -> bool {
         self.was_destroyed

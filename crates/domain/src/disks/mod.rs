@@ -33,7 +33,6 @@ pub(crate) mod open_images;
 pub(crate) mod own_files;
 pub(crate) mod owners;
 mod peer_writes;
-pub(crate) mod pins;
 pub(crate) mod plan;
 pub(crate) mod premises;
 pub(crate) mod proven_files;
