@@ -4,6 +4,11 @@
 
 **Showed.** virsh's `--timeout-suspend` paused the guest while the source's agent was down. The move failed, and the guest stayed paused until `virsh resume`.
 
-**Cause.** Not traced. Presumably no agent heard that the pause was the caller's, which [X9](bug-x9-forced-guest-left-paused.md)'s fix needs.
+**Cause.** The move's job ends with the agent, while the call stays open. A suspend after that is a user's to libvirt, and the next agent resumed only a guest that was paused under the job.
 
-**Open, with no attempt and no test.**
+**Fix.** The proxy already marks its caller's suspend, whether or not an agent runs. As it ends a move whose guest has stayed, the agent resumes a guest with that mark.
+The mark now has a text, since the agent makes an empty one for every guest of a cloud, whose tenant may have paused it since.
+
+A resume by the proxy was the other option. It would not work once the proxy or libvirtd had died too.
+
+**Test.** `proxy/forced-without-agent.py`, by both carriers, failed before. With `other`, someone else's suspend stands.

@@ -84,3 +84,6 @@ The log is then the very same as after a success, so no reading of it can do bet
 **A tester** of the fix also killed libvirtd along with the forging guest, and the caller heard of no success. Real successes with a lost reply were still reported (`forgotten`, `unreachable`). A rotation of the log was only read.
 
 **Second reader, of dropping the spare.** Saw its test fail without that. By reading, a spare is made only once its move has completed, so no move under way is forgotten.
+
+**A limit.** A connection ends with the last process that has its socket, and Nova records the source when its connection ends. Three processes have it: the proxy, its stand-by and the agent (`proxy/dead-proxy.py all`).
+A fourth, or systemd's store of descriptors, would only add one more that can die, and the loss of the source's host after the last page ends them all. No server can answer a caller that it has no connection to, and Nova does not ask again.
