@@ -8,4 +8,4 @@
 
 **Fix.** An agent removes all that it finds as it starts. No QEMU needs one by then, since libvirt ends a waiting QEMU whose agent has died.
 
-**Test.** `libvirt/killed-in-prepare.sh`, which failed before.
+**Test.** `libvirt/tmpfs-after-prepare.sh`, which failed before.

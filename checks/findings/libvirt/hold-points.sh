@@ -36,6 +36,7 @@ if [ -z "$CARRIER_MARK" ]; then
 fi
 stands BeforeConfirm completed paused running; release vm BeforeConfirm
 wait $mover
-await 60 eval '! v a domid vm | grep -q "[0-9]"' && advances b vm || bug "the move does not end: $(cat "$W/outcome")"
+await 60 eval '! v a domid vm | grep -q "[0-9]"' || bug "the move does not end: $(cat "$W/outcome")"
+advances b vm || bug "the guest does not run"
 ! grep -q BAD "$W/b/var/log/libvirt/qemu/vm.console" || bug "a page is wrong"
 fine "the move stood at each point"

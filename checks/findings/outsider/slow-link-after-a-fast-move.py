@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """One VM moves over a fast link. Then the link turns slow, to 5 Mbit/s or to a rate that is given, and stays so. It loses no connection, and passes large packets.
-A VM of 24 MiB is then moved the same way, up to three times. With `drain` its host is drained instead, for 150 s at most.
+A VM of 24 MiB is then moved the same way, up to three times. With `drain` its host is drained instead, which must succeed within 150 s.
 control: there is no fast move first."""
 import sys
 import time
@@ -24,7 +24,7 @@ if "drain" in sys.argv:
     moves = [it for it in fleet.decant("migration", "list").answer if it["vm"] == small]
     [say(brief(it)[:70]) for it in moves]
     failures = sum(it["phase"] == "failed" for it in moves)
-    verdict(fleet, failures, f"the drain exited with {call.rc}, and {failures} of its moves failed on a link that works at {SLOW}")
+    verdict(fleet, failures or call.rc != 0, f"the drain exited with {call.rc}, and {failures} of its moves failed on a link that works at {SLOW}")
 failures = 0
 for _ in range(3):
     before, began = sent("a"), now()
