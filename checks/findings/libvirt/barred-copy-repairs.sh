@@ -12,10 +12,10 @@ for h in a b; do
     on $h mount -nt overlay -o "index=off,lowerdir=$W/shared/unlocked,upperdir=$W/server,workdir=$W/work-$h" server /srv/vms/unlocked || fail mount
 done
 FILL=100 boot a web "<disk type='file'><source file='/srv/vms/unlocked/disk'/><driver type='qcow2' cache='none'/><target dev='vda' bus='virtio'/></disk>"
-fleet a b; await 60 listed web || fail "web is not listed"; throttle a 30mbit
+fleet a b; await 60 listed web || fail "web is not listed"; throttle a 30mbit; hold_postcopy web
 decant vm migrate web --to b --no-wait 2>"$W/said" || {
     grep 'lazy refcounts' "$W/said" && runs a web && fine "it is refused, with the reason" || fail "$(cat "$W/said")"; }
-to_postcopy web; end "${AGENT[a]}"
+to_held_postcopy web; end "${AGENT[a]}"
 v b qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write -P 85 0 4M"' >/dev/null || fail "the write"
 before=$(cksum <"$image"); v a resume web
 [ "$(cksum <"$image")" = "$before" ] || bug "a's refused resume has written the image that the guest uses on b"

@@ -3,8 +3,6 @@
 # hold-points.sh [by-stream]
 # shellcheck source=lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
-# shellcheck source=../lib/holds.sh
-. "$LIB/../../lib/holds.sh"
 host a; host b; fleet a b; boot a vm
 # stands POINT PHASE ON-A ON-B: the move is held there, and a second later still in that phase and those states.
 stands() {

@@ -14,7 +14,7 @@ host a; host b; file=/var/lib/libvirt/images/web.qcow2
 mkdir "$W/images"; mount_images
 [ "$1" != link ] || on a ln -s real $file
 FILL=D96 MACHINE=pc-i440fx-10.0 boot a web "$(disk $file | sed "s|</disk>|<address type='pci' bus='0' slot='16'/>&|")"; v a autostart web >/dev/null
-throttle a 40mbit
+throttle a 40mbit; hold_postcopy web
 fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$3" = full ]; then
     await 20 test -s "$W/a/var/lib/libvirt/decant-reserve" || bug "the agent keeps no room in reserve"
@@ -22,7 +22,7 @@ if [ "$3" = full ]; then
     ! mkdir "$W/a/var/room" 2>/dev/null || fail "/var is not full"
 fi
 decant vm migrate web --to b --no-wait 2>&1 | grep -E 'No space left|has no room' && bug "it cannot leave a host whose /var is full"
-to_postcopy web
+to_held_postcopy web
 throttle a 10mbit
 await 60 advances b web || fail "it does not run on b"
 [[ $(state a web) = paused* ]] || fail "the postcopy has ended too soon"

@@ -5,7 +5,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; FILL=60 boot a web "$(disk /srv/vms/web.qcow2)"
 fleet a b; await 60 listed web || fail "web is not listed"
-throttle a 30mbit; decant vm migrate web --to b --no-wait; to_postcopy web
+throttle a 30mbit; hold_postcopy web; decant vm migrate web --to b --no-wait; to_held_postcopy web
 power_off a; power_on a; start_agent a
 await 90 phase failed || fail "the move has not failed"
 await 30 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save" || fail "the blocker stays"

@@ -27,9 +27,9 @@ if [ "$1" = resume ]; then
     echo "302: nsenter -t ${INIT[b]} -m -n -u sh $W/plug" >"$W/steps"
     python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 fi
-fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
+fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit; hold_postcopy web
 decant vm migrate web --to b --postcopy-timeout 600s --no-wait >/dev/null 2>&1
-to_postcopy web; throttle a 2mbit
+to_held_postcopy web; throttle a 2mbit
 if [ "$1" = libvirtd ]; then
     await 60 eval 'v b domjobinfo web | grep -q Unbounded' || fail "no job protects the domain"
     restart_libvirtd_unattended web; on b sh "$W/plug" &
@@ -41,7 +41,7 @@ has_ram; was_mapped=$?
 await 60 eval 'decant vm list | grep -q "^web .* b .*postcopy"' || fail "the postcopy has ended too soon"
 [ $was_mapped != 0 ] && ! has_ram || bug "the backend has mapped pages that are not final"
 [ "$2" != monitor ] || on b timeout 5 virsh -q qemu-monitor-command web --hmp 'info status' || bug "the device holds up QEMU until the last page"
-throttle a 10gbit; await 120 listed web 'b *running' || bug "the move does not end"
+throttle a 10gbit; release web Postcopy; await 120 listed web 'b *running' || bug "the move does not end"
 await 30 advances b web && ! grep -q BAD "$W"/?/var/log/libvirt/qemu/web.console || bug "the guest has come to harm"
 await 60 test -e "$W/plugged" && await 60 has_ram || bug "the disk that was plugged in has no RAM after the move"
 backend vdb 17; on b sh "$W/plug" && await 60 has_ram || bug "no disk gets the RAM after the move"

@@ -10,13 +10,13 @@ host a; host b
 FILL=1 xml web "$(disk /srv/vms/web.qcow2)" | sed "s|<serial type='pty'>|<serial type='unix'><source mode='bind' path='/var/lib/libvirt/qemu/web.serial'/>|; s|<cmdline>1<|<cmdline>96<|" >"$W/web.xml"
 v a "define $W/web.xml; start web; autostart web; checkpoint-create-as web monday" >/dev/null || fail "boot"
 await 60 advances a web || fail "no ticks"
-fleet a b; await 60 listed web || fail "web is not listed"; throttle a 10mbit
+fleet a b; await 60 listed web || fail "web is not listed"; throttle a 10mbit; hold_postcopy web
 decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
-to_postcopy web; sleep 1
+to_held_postcopy web; sleep 1
 [ -n "$CONTROL" ] || { end "${AGENT[b]}"; start_agent b; }
 sleep 5; await 20 phase postcopy-active || fail "the postcopy does not go on"
 python3 -c 'import socket,sys,time; s=socket.socket(socket.AF_UNIX); s.connect(sys.argv[1]); s.send(b"x"); time.sleep(2)' "$W/b/var/lib/libvirt/qemu/web.serial" || fail "serial"
-wait $move; tail -n 2 "$W/outcome"; sleep 6; decant vm list; grep 'shutting down' "$W/b/var/log/libvirt/qemu/web.log"
+release web Postcopy; wait $move; tail -n 2 "$W/outcome"; sleep 6; decant vm list; grep 'shutting down' "$W/b/var/log/libvirt/qemu/web.log"
 for h in a b; do echo "$h: $(state $h web); $(v $h dominfo web 2>&1 | grep 'Autostart:' | xargs); checkpoints: $(v $h checkpoint-list web --name 2>/dev/null | xargs)"; done | tee "$W/left"
 ! runs b web || fail "the guest did not power off"
 [ -z "$(state a web)" ] || bug "a clean shutdown is reported as a lost VM, and leaves two definitions with no autostart"

@@ -3,9 +3,9 @@
 # that are not final, also as the next agent starts, and must end with the move. plugged-in-postcopy.sh has the moments at which no job can be open.
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; FILL=96 boot a web
-fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit
+fleet a b; await 60 listed web || fail "web is not listed"; throttle a 20mbit; hold_postcopy web
 decant vm migrate web --to b --postcopy-timeout 600s --no-wait >/dev/null 2>&1
-to_postcopy web; throttle a 2mbit
+to_held_postcopy web; throttle a 2mbit
 job_is() { v b domjobinfo web | grep -q "Job type: *$1"; }
 await 60 job_is Unbounded || fail "no job protects the domain"
 # The agent hands its job over just after it has opened it.
@@ -16,6 +16,6 @@ end "${AGENT[b]}"
 v b desc web --live changed 2>/dev/null &
 start_agent b; await 60 eval 'decant vm list | grep -q "^web .* b .*postcopy"' || fail "the move does not go on"; sleep 2
 ! v b desc web --live | grep -q changed || bug "a change got in as the agent came back"
-throttle a 10gbit; await 120 listed web 'b *running' || bug "the move does not end"
+throttle a 10gbit; release web Postcopy; await 120 listed web 'b *running' || bug "the move does not end"
 job_is None && v b suspend web >/dev/null || bug "the job outlives the move"
 fine "the job outlives the agent"
