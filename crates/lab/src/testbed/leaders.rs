@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use serde_json::{Value, json};
 
 use super::control::{Control, REPLICAS};
@@ -18,8 +18,9 @@ impl Testbed {
 
     /// Waits until a member leads etcd, and returns its index.
     pub fn etcd_leader(&self) -> Result<usize> {
+        let ask = |index| self.ask_etcd(index, "maintenance/status", json!({}));
         let leads = |&index: &u16| {
-            let status = self.ask_etcd(index, "maintenance/status", json!({})).unwrap_or_default();
+            let status = ask(index).unwrap_or_default();
             status["leader"].is_string() && status["leader"] == status["header"]["member_id"]
         };
         let deadline = clock::now() + PATIENCE;
@@ -27,7 +28,13 @@ impl Testbed {
             if let Some(index) = (0..REPLICAS).find(leads) {
                 return Ok(index.into());
             }
-            ensure!(clock::now() < deadline, "no member leads etcd");
+            if clock::now() >= deadline {
+                let answers = (0..REPLICAS).map(|index| match ask(index) {
+                    Ok(status) => status.to_string(),
+                    Err(error) => format!("{error:#}"),
+                });
+                bail!("no member leads etcd: {}", Vec::from_iter(answers).join("; "));
+            }
             std::thread::sleep(Duration::from_millis(50));
         }
     }

@@ -183,7 +183,8 @@ fn precopy_follows_the_brownout_goal_and_a_miss_is_explained() {
 fn ctrl_c_leaves_nothing_by_the_time_the_lab_has_exited() {
     let mut up = Up::start();
     let census = up.census();
-    assert_eq!(census(), 6, "init, the lab, the controller, two agents and a guest");
+    // For a moment each agent has children, which save the controller's term.
+    eventually("init, the lab, the controller, two agents and a guest", || census() == 6);
     kill_process(Pid::from_child(&up.lab), Signal::INT).unwrap();
     assert!(up.lab.wait().unwrap().success());
     assert_eq!(census(), 0);
