@@ -6,4 +6,6 @@
 
 **Cause.** The parser's error quotes the entity, and is logged.
 
-**Open, with no attempt and no test.**
+**Fix.** Whatever a parser's error has in quotes is left out, for libvirt's parser and for decant's.
+
+**Test.** `an_unknown_entity_is_not_named` in `libvirt/src/connection.rs`, which failed before.

@@ -148,11 +148,12 @@ impl Libvirt {
         Ok(others.into_iter().map(|it| self.exclusive(it)).collect())
     }
 
-    /// Definitions may share a file in the shared storage, as one for rescue does.
+    /// Definitions may share a log or variables in the shared storage, as one for rescue does. Anything
+    /// else of one that is shut off, such as a disk, stays its own.
     fn exclusive(&self, mut owner: Inventory) -> Inventory {
-        let is_kept = |it: &PathBuf| owner.is_active || !is_within(it, &self.directories);
-        owner.overwritten.retain(is_kept);
-        owner.files.retain(|it| is_kept(&it.path));
+        let is_lent = |path: &PathBuf| !owner.is_active && is_within(path, &self.directories);
+        let lent = Vec::from_iter(owner.overwritten.extract_if(.., |path| is_lent(path)));
+        owner.files.retain(|file| !lent.contains(&file.path));
         owner
     }
 
@@ -168,7 +169,10 @@ impl Libvirt {
         let is_shared = |it: &PathBuf| is_within(it, &self.directories);
         let has_shared = files.iter().chain(ours.iter().map(|it| &it.0)).any(is_shared);
         let (paths, owners): (Vec<_>, Vec<_>) = (owners.iter())
-            .flat_map(|owner| owner.overwritten.iter().map(move |path| (path, owner)))
+            .flat_map(|owner| {
+                let named = owner.files.iter().map(|file| &file.path).filter(|_| has_shared);
+                owner.overwritten.iter().chain(named).map(move |path| (path, owner))
+            })
             .filter(|it| has_shared || !is_shared(it.0))
             .unzip();
         for ((real, file), owner) in targets(&paths)?.iter().zip(owners) {
@@ -232,6 +236,23 @@ mod tests {
             assert!(takes(&nvram(one), &nvram(other), false), "{other}");
             assert!(takes(&nvram(other), &nvram(one), false), "{other}");
             assert!(!takes(&nvram(other), &nvram("other"), false), "{other}");
+        }
+    }
+
+    #[test]
+    fn a_log_empties_no_shared_disk() {
+        let shared = tempfile::tempdir().unwrap();
+        let at = |name| shared.path().join(name).display().to_string();
+        std::fs::write(at("disk"), "data").unwrap();
+        std::os::unix::fs::symlink(at("disk"), at("link")).unwrap();
+        let host = Libvirt { directories: vec![shared.path().into()], ..Libvirt::default() };
+        let log = devices(&format!("<serial type='file'><source path='{}'/></serial>", at("disk")));
+        for (name, is_active) in [("disk", false), ("link", false), ("link", true)] {
+            let theirs = devices(&format!("<disk><source file='{}'/></disk>", at(name)));
+            let owner = Inventory::read(domain(1), is_active, &parse(&theirs), |_| None);
+            let checked =
+                host.check_targets(&parse(&log).overwritten_files(), &[host.exclusive(owner)]);
+            assert!(checked.is_err(), "{name}, {is_active}");
         }
     }
 
