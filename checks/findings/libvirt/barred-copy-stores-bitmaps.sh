@@ -2,9 +2,11 @@
 # The engine moves a qcow2 file with a bitmap, whose locks stay on each host. a's daemons die after the commit, and root tries `virsh resume`
 # there before b has opened the image. The bar refuses that, but a's QEMU has loaded the bitmap, and would store it as it ends.
 # So the guest must not run on b. It must go on at a, with its data and its bitmap.
-#   late       the bitmap is made after the proof
+#   late       the bitmap is made in the precopy, after the last look at the disks
 export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
+# shellcheck source=../lib/holds.sh
+. "$LIB/../../lib/holds.sh"
 # The overlays share their upper layer, which decant cannot see.
 COMMON="vouched_directories = ['/srv/vms/unlocked']"
 host a; TABLE="socket = \"$W/relay.sock\"" host b
@@ -21,9 +23,12 @@ guest a 'write 8M 64k'
 fleet a b; await 60 listed web || fail "web is not listed"
 # The job, which keeps the resume from QEMU, is lost only with libvirtd.
 add='{"execute":"block-dirty-bitmap-add","arguments":{"node":"libvirt-1-format","name":"one","persistent":true}}'
-[ "$1" != late ] || echo "303: nsenter -t ${INIT[a]} -m virsh -q qemu-monitor-command web '$add'" >"$W/steps"
+[ "$1" != late ] || hold web Precopy
 echo "306: kill -9 ${AGENT[a]} ${LIBVIRTD[a]}; touch $W/killed; until [ -e $W/tried ]; do sleep 0.05; done" >>"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never || fail "the order"
+if [ "$1" = late ]; then
+    held web Precopy; v a qemu-monitor-command web "$add" | grep -q '"return"' || fail "no bitmap"; release web Precopy
+fi
 await 120 test -e "$W/killed" || fail "no commit"
 end "${LIBVIRTD[a]}" 2>/dev/null; start_libvirtd a; v a resume web 2>"$W/refused"; touch "$W/tried"
 grep 'page cache still in use' "$W/refused" || fail "the bar has refused nothing"
