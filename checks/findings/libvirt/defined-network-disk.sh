@@ -3,7 +3,7 @@
 # shellcheck disable=SC1091
 export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
-host a; host b; ip addr add 10.9.0.9/24 dev lan; echo "10.9.0.1 san" >>"$W/a/etc/hosts"; echo "10.9.0.9 san" >>"$W/b/etc/hosts"
+TABLE=$UNIQUE; host a; host b; ip addr add 10.9.0.9/24 dev lan; echo "10.9.0.1 san" >>"$W/a/etc/hosts"; echo "10.9.0.9 san" >>"$W/b/etc/hosts"
 exports 10.9.0.1 data; exports 10.9.0.9 data
 boot a web; nbd_disk vda data san >"$W/disk.xml"; v a attach-device --config web "$W/disk.xml" || fail attach-device
 fleet a b; await 60 listed web || fail "web is not listed"

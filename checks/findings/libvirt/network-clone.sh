@@ -4,7 +4,7 @@
 # shellcheck disable=SC1091
 export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
-host a; host b
+TABLE=$UNIQUE; host a; host b
 for name in plain marked; do qemu-img create -qf qcow2 "$W/$name" 16M; done
 qemu-img bitmap --add "$W/marked" one; truncate -s 64M "$W"/{plain,marked}; truncate -s 9G "$W/large"; exports 10.9.0.1 plain marked large
 FILL="D 16" boot a web "$({ nbd_disk vda plain; nbd_disk vdb marked; } | sed s/raw/qcow2/; nbd_disk vdc large)"

@@ -6,7 +6,7 @@ export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"
 # shellcheck source=checks/findings/libvirt/lib/nbd.sh
 . "$LIB/nbd.sh"
-TABLE="socket = '$W/a.sock'" host a; host b; touch "$W/steps"
+TABLE="$UNIQUE"$'\n'"socket = '$W/a.sock'" host a; TABLE=$UNIQUE host b; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" 2>/dev/null &
 on a qemu-img create -qf qcow2 "$W/q" 16M; truncate -s 64M "$W/q"; exports 10.9.0.1 q
 FILL="D 4" MIB=32 boot a web "$(nbd_disk vda q | sed s/raw/qcow2/)"

@@ -159,6 +159,9 @@ pub struct ServedImage {
     pub peers: Vec<Peer>,
     /// Its size, unless the VM can make it grow.
     pub bytes: Option<u64>,
+    /// Whether the source will prove in the pause that the destination's QEMU has this very image.
+    #[serde(default)]
+    pub is_proven: bool,
     /// Set by a source that means to copy the disk `there`, which is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

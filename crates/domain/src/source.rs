@@ -33,6 +33,7 @@ use crate::disks::bitmap_storage::{spares, store_again};
 use crate::disks::left_behind::{note_completion, note_handover};
 use crate::disks::mirror::Mirror;
 use crate::disks::network::samples::{self, Sampler};
+use crate::disks::network::snapshots;
 use crate::disks::network::source::ServerWatch;
 use crate::disks::open_images::ImageWatch;
 use crate::disks::state_copies;
@@ -695,6 +696,7 @@ impl Mover for Departure {
                 .or_else(|it| if self.is_alive() { Err(it) } else { Ok(()) })?;
         }
         suspension::end(&self.copy.domain);
+        snapshots::remove_all(&self.copy.libvirt, &self.copy.domain);
         if end == End::Runs {
             return Ok(());
         }

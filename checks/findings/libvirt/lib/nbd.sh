@@ -1,5 +1,7 @@
 # shellcheck shell=bash
 # Sourced after hosts.sh: NBD servers on the hosts' network, and a guest that checks its first disk.
+# For $TABLE: the operator's word that no clone ever has an export's name or address.
+export UNIQUE="vouched_servers = ['unique:*']"
 # exports ADDRESS NAME...: serves the files of those names in $W, which it makes if need be. Leaves the server's pid in SERVER.
 exports() {
     local name options=()

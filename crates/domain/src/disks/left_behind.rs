@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::destination::fleeting::is_claimed;
+use crate::disks::network::snapshots;
 use crate::disks::own_files::{OwnFiles, rename, sync_directory};
 use crate::disks::records::{all_records, find, read, record, write};
 use crate::disks::reserve::{self, with_room};
@@ -215,6 +216,7 @@ impl Libvirt {
             .and(self.finish_departures(&own))
             .and(self.find_missing(&own))
             .and(put_back_owed())
+            .and(snapshots::sweep(self))
             .and(state_copies::settle_all(self))
             .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {

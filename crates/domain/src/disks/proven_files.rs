@@ -137,7 +137,7 @@ impl ProvenFiles {
         pid: i32,
     ) -> Result<(), DiskError> {
         check_nodes(&self.nodes, libvirt, (domain, pid))?;
-        samples::compare(&self.samples, libvirt, (domain, pid))?;
+        samples::compare((&self.samples, &self.nodes), libvirt, (domain, pid))?;
         check_loaded((&self.bitmaps, self.broken_bitmaps.as_deref()), libvirt, domain)
     }
 

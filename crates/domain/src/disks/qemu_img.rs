@@ -1,4 +1,4 @@
-//! What decant asks of `qemu-img` and `qemu-io`.
+//! What decant asks of `qemu-img`.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -22,8 +22,8 @@ const GLANCE_TIMEOUT: &str = "5";
 const LONG_READ_TIMEOUT: &str = "1d";
 const LONG_READ_PATIENCE: Duration = Duration::from_secs(85);
 
-/// Seconds in which a server must give an image's first bytes.
-const OPEN_TIMEOUT: &str = "20";
+/// Seconds in which a server must answer.
+const SERVER_TIMEOUT: &str = "20";
 
 /// The ID of a [`Medium`]'s secret.
 pub const SECRET: &str = "login";
@@ -77,32 +77,10 @@ impl Medium {
         part
     }
 
-    /// The bytes at each offset and length, by one connection.
-    #[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
-    pub fn read(&self, blocks: &[(u64, u32)]) -> io::Result<Vec<Vec<u8>>> {
-        // With no command it would read them from its input.
-        if blocks.is_empty() {
-            return Ok(Vec::new());
-        }
-        let commands = blocks.iter().map(|(offset, length)| format!("-cread -v {offset} {length}"));
-        let arguments = Vec::from_iter(commands.chain(["-r".into(), self.image("raw").name()]));
-        let arguments = Vec::from_iter(arguments.iter().map(String::as_str));
-        let output = run_tool("qemu-io", OPEN_TIMEOUT, &arguments, self.secret.as_deref())?;
-        let all = bytes_in_dump(&String::from_utf8_lossy(&output.stdout));
-        let lengths = blocks.iter().map(|it| it.1 as usize);
-        if !output.status.success() || all.len() != lengths.clone().sum::<usize>() {
-            return Err(complaint(&output));
-        }
-        let mut all = all.into_iter();
-        Ok(lengths.map(|it| all.by_ref().take(it).collect()).collect())
+    /// Itself, with no format's driver above it.
+    pub fn alone(&self) -> Alone {
+        Alone(self.node.clone(), self.secret.clone())
     }
-}
-
-/// Each line has an offset, 16 bytes in hexadecimal, and the same as text.
-fn bytes_in_dump(dump: &str) -> Vec<u8> {
-    let lines = dump.lines().filter_map(|it| it.split_once(":  "));
-    let bytes = lines.flat_map(|it| it.1.split(' ').take(16));
-    bytes.filter_map(|it| u8::from_str_radix(it, 16).ok()).collect()
 }
 
 impl Alone {
@@ -187,6 +165,17 @@ impl Alone {
         self.info()?["virtual-size"].as_u64().ok_or(io::ErrorKind::InvalidData.into())
     }
 
+    /// Removes a snapshot of an image on the network, if it has one of that name.
+    pub fn remove_snapshot(&self, name: &str) -> io::Result<()> {
+        let ask = |arguments: &[&str]| answer(run(SERVER_TIMEOUT, arguments, self.1.as_deref())?);
+        let info: Value = serde_json::from_slice(&ask(&["info", "--output=json", &self.name()])?)?;
+        let mut snapshots = info["snapshots"].as_array().into_iter().flatten();
+        match snapshots.any(|snapshot| snapshot["name"] == name) {
+            true => ask(&["snapshot", "-d", name, &self.name()]).map(drop),
+            false => Ok(()),
+        }
+    }
+
     pub fn remove_bitmaps(&self) -> io::Result<()> {
         let info = self.info()?;
         let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();
@@ -226,22 +215,16 @@ fn ask(arguments: &[&str]) -> io::Result<Vec<u8>> {
 }
 
 fn ask_with(arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Vec<u8>> {
-    let output = run(READ_TIMEOUT, arguments, secret)?;
+    answer(run(READ_TIMEOUT, arguments, secret)?)
+}
+
+fn answer(output: Output) -> io::Result<Vec<u8>> {
     if output.status.success() { Ok(output.stdout) } else { Err(complaint(&output)) }
 }
 
 fn run(timeout: &str, arguments: &[&str], secret: Option<&[u8]>) -> io::Result<Output> {
-    run_tool("qemu-img", timeout, arguments, secret)
-}
-
-fn run_tool(
-    tool: &str,
-    timeout: &str,
-    arguments: &[&str],
-    secret: Option<&[u8]>,
-) -> io::Result<Output> {
     let mut command = Command::new("timeout");
-    command.args([timeout, tool]).args(arguments).stdin(Stdio::null());
+    command.args([timeout, "qemu-img"]).args(arguments).stdin(Stdio::null());
     // Any user can read a command line.
     if let Some(secret) = secret {
         let mut file = File::from(memfd_create("secret", MemfdFlags::CLOEXEC)?);

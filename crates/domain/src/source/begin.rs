@@ -265,8 +265,8 @@ impl Departure {
         let is_copied = |disk: &Disk| {
             copied.contains(&&*disk.target) || offer.stream.iter().any(|it| qemu::copies(it, disk))
         };
-        let sampler =
-            Sampler::start(&mut job, &copy.domain, is_copied).map_err(|it| failed(&it))?;
+        let sampler = Sampler::start(&copy.libvirt, &mut job, &copy.domain, is_copied)
+            .map_err(|it| failed(&it))?;
         let parts = (disks, Mirror::new(mirrored), sampler);
         Ok((Self::start(copy, Some(job), saver, parts, Some(offer))?, examined))
     }

@@ -167,7 +167,7 @@ fn buffer_bytes(rate: Option<u64>) -> u64 {
 }
 
 /// Whether an entry of QEMU's `query-block` is that of the disk with this alias.
-fn is_drive_of(drive: &Value, alias: &str) -> bool {
+pub(crate) fn is_drive_of(drive: &Value, alias: &str) -> bool {
     drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
 }
 

@@ -9,7 +9,7 @@
 //! stay must clear them.
 
 pub(crate) mod exports;
-mod jobs;
+pub(super) mod jobs;
 mod machine;
 #[cfg(test)]
 mod model;

@@ -1,4 +1,4 @@
-//! Reads an image on the network.
+//! Gets to an image on the network without a guest's QEMU.
 
 use std::io;
 
@@ -11,7 +11,6 @@ use crate::disks::qemu_img::{Medium, SECRET};
 
 impl Libvirt {
     /// How `qemu-img` gets to an image.
-    #[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
     pub(super) fn medium(&self, location: &Location, login: &Login) -> io::Result<Medium> {
         let Location { protocol, name, servers } = location;
         let first = servers.first().ok_or_else(|| io::Error::other("it has no server"))?;

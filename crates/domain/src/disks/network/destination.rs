@@ -25,13 +25,16 @@ const PROBE_INTERVAL: Duration = Duration::from_micros(200);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ProvenNode {
     name: String,
-    node: Option<String>,
+    pub(super) node: Option<String>,
     bytes: Option<u64>,
     /// Its servers that this QEMU was connected to. There may be none if the operator vouches for them.
     addresses: Vec<SocketAddr>,
     /// Whether it has one connection to itself. A client of Ceph opens and closes its own as it likes.
     #[serde(default)]
     has_own_link: bool,
+    /// Whether the guest's state must bring its [proof](super::identity).
+    #[serde(default)]
+    pub(super) needs_proof: bool,
 }
 
 /// The first of the `nodes` that the connections to these addresses may leave without one.
@@ -111,7 +114,9 @@ impl Libvirt {
         }
         match difference(&reach_first(there, &addresses)?, peers) {
             Some(difference) => Err(format!("{name} {difference}; {remedy}")),
-            None => Ok(()),
+            None => self.check_identity(there, image.is_proven).map_err(|refusal| {
+                format!("{refusal}; or upgrade decant on the source, if it is older")
+            }),
         }
     }
 
@@ -171,6 +176,7 @@ impl Libvirt {
                 bytes,
                 addresses,
                 has_own_link: !is_ceph(location),
+                needs_proof: !self.vouches_for_names(location),
             });
         }
         Ok(nodes)
@@ -253,6 +259,7 @@ mod tests {
             resolved: vec![address.ip()],
             peers: vec![describe(address).unwrap()],
             bytes: None,
+            is_proven: true,
             copy: None,
         }
     }
@@ -269,6 +276,7 @@ mod tests {
             (ServedImage { there: two.there, ..one.clone() }, "here, and from"),
             (ServedImage { peers: vec![elsewhere], ..one.clone() }, "each host's own"),
             (ServedImage { peers: vec![], ..one.clone() }, "but not here"),
+            (ServedImage { is_proven: false, ..one.clone() }, "from a clone"),
         ] {
             let reason = host.verify_served(&image).expect_err(named);
             assert!(reason.contains(named), "{reason}");
@@ -284,7 +292,14 @@ mod tests {
     fn each_disk_on_one_server_needs_a_connection_of_its_own() {
         let server = "192.0.2.1:10809".parse().unwrap();
         let (name, addresses) = (String::new(), vec![server]);
-        let node = ProvenNode { name, node: None, bytes: None, addresses, has_own_link: true };
+        let node = ProvenNode {
+            name,
+            node: None,
+            bytes: None,
+            addresses,
+            has_own_link: true,
+            needs_proof: true,
+        };
         let nodes = [node.clone(), node];
         assert!(unserved(&nodes, &[server]).is_some());
         assert!(unserved(&nodes, &[server, server]).is_none());

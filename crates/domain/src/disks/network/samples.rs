@@ -1,13 +1,16 @@
-//! Compares blocks of each shared network image, as the two QEMUs read them in the pause.
+//! What the source's QEMU shows of each shared network image in the pause, and the destination's must too.
 //!
 //! A name and an address say only where a QEMU has asked. An image may have taken the name since, and a
-//! router may send each host's connection elsewhere. So the source reads blocks through its own QEMU, above
-//! all those that the guest has written during the move, which no clone has. Their hashes go with the
-//! guest's state, and the destination must read the same before the guest runs.
+//! router may send each host's connection elsewhere. So the guest's state brings each image's
+//! [proof](super::identity): the name of a snapshot, or a hash of all its blocks.
+//!
+//! Of a larger image it brings a hash of some blocks, above all those that the guest has written during the
+//! move. That proves nothing, but catches most mistakes in the operator's word, and a cache that is stale.
 
 use std::collections::BTreeSet;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -20,12 +23,15 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::destination::ProvenNode;
+use super::identity::{WHOLE_BYTES, takes_snapshot};
 use super::nbd::Client;
 use super::servers::provable;
+use super::snapshots::{self, Snapshot};
+use crate::Libvirt;
 use crate::carrier::sockets::private_directory;
 use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
-use crate::disks::flush::flush_node;
 
 /// Has what the guest writes during the move.
 const BITMAP: &str = "decant-written";
@@ -37,15 +43,15 @@ const SOCKET: &str = "decant-disks";
 const NOTE: [&str; 2] = ["<!--decant:samples ", "-->"];
 
 /// The bitmap's granularity, and how many of its dirty extents are compared.
-pub(super) const WRITTEN_BYTES: u32 = 64 << 10;
+const WRITTEN_BYTES: u32 = 64 << 10;
 const WRITTEN_COUNT: usize = 8;
 
 /// The same for the blocks that are spread evenly over an image.
 const SPREAD_BYTES: u32 = 4 << 10;
 const SPREAD_COUNT: u64 = 16;
 
-/// More than a source takes of one image.
-pub(super) const MAX_COUNT: usize = 64;
+/// The most blocks that a source takes of one image.
+const MAX_COUNT: usize = 64;
 
 /// The guest is paused meanwhile.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,7 +63,10 @@ pub(crate) struct Sample {
     image: u64,
     /// Each block's offset and length.
     blocks: Vec<(u64, u32)>,
+    /// Of those blocks and the snapshot's name, so that a destination which does not look for it refuses.
     hash: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    snapshot: Option<String>,
 }
 
 /// A network image that a QEMU of this host has open.
@@ -68,15 +77,16 @@ struct Image {
     name: String,
     node: String,
     is_written: bool,
+    is_compared: bool,
+    snapshot: Option<Arc<Snapshot>>,
 }
 
 impl Image {
-    fn all_of(disk: &Disk) -> impl Iterator<Item = Self> {
-        provable(disk).filter_map(|it| {
-            let (name, is_written) = (it.location.to_string(), disk.is_writable && it.is_top);
-            let key = xxh3_64(format!("{} {} {name}", disk.target, it.is_top).as_bytes());
-            Some(Self { key, name, node: it.node_name()?, is_written })
-        })
+    fn new(disk: &Disk, image: &NetworkImage) -> Option<Self> {
+        let (name, is_written) = (image.location.to_string(), disk.is_writable && image.is_top);
+        let key = xxh3_64(format!("{} {} {name}", disk.target, image.is_top).as_bytes());
+        let node = image.node_name()?;
+        Some(Self { key, name, node, is_written, is_compared: true, snapshot: None })
     }
 
     fn bitmap(&self) -> Value {
@@ -89,9 +99,22 @@ impl Image {
 }
 
 /// Whether blocks of a disk that is not copied are compared. Other guests write to a shareable one, in the
-/// pause too.
-pub(crate) fn is_compared(disk: &Disk) -> bool {
-    !disk.is_shareable && provable(disk).next().is_some()
+/// pause too, and the destination writes to an image [`with_bitmaps`] as it opens it.
+pub(super) fn is_compared(disk: &Disk, image: &NetworkImage, with_bitmaps: &[String]) -> bool {
+    !(disk.is_shareable || image.is_top && with_bitmaps.contains(&disk.target))
+}
+
+/// The targets of the `disks` whose qcow2 images have bitmaps, if any such image is on the network.
+pub(super) fn with_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    disks: &[Disk],
+) -> Result<Vec<String>, Error> {
+    if !disks.iter().any(|disk| disk.format == "qcow2" && disk.image.is_none()) {
+        return Ok(Vec::new());
+    }
+    let marked = all_bitmaps(libvirt, domain)?.into_iter().filter(|own| !own.sound.is_empty());
+    Ok(marked.map(|own| own.disk.target).collect())
 }
 
 /// The source's part.
@@ -99,24 +122,28 @@ pub(crate) fn is_compared(disk: &Disk) -> bool {
 pub(crate) struct Sampler(Vec<Image>);
 
 impl Sampler {
-    /// Has QEMU note the guest's writes from now on, but for those to a disk that `is_copied`.
+    /// Has QEMU make the snapshots, and note the guest's writes from now on, but not for a disk that
+    /// `is_copied`.
     pub fn start(
+        host: &Libvirt,
         job: &mut Connection,
         domain: &Domain,
         is_copied: impl Fn(&Disk) -> bool,
-    ) -> Result<Self, Error> {
-        let mut disks = job.disks(domain, false)?;
-        disks.retain(|it| is_compared(it) && !is_copied(it));
-        if disks.iter().any(|it| it.format == "qcow2" && it.image.is_none()) {
-            // The destination writes to such an image as it opens it. Its bitmaps prove it instead.
-            let with_bitmaps =
-                all_bitmaps(job, domain)?.into_iter().filter(|it| !it.sound.is_empty());
-            for marked in with_bitmaps.map(|it| it.disk.target) {
-                let own = disks.iter_mut().filter(|it| it.target == marked);
-                own.for_each(|disk| disk.on_network.retain(|it| !it.is_top));
+    ) -> Result<Self, DiskError> {
+        let (disks, mut images) = (job.disks(domain, false)?, Vec::new());
+        let marked = with_bitmaps(job, domain, &disks)?;
+        for disk in disks.iter().filter(|disk| !is_copied(disk)) {
+            for own in provable(disk) {
+                let Some(mut image) = Image::new(disk, own) else { continue };
+                image.is_compared = is_compared(disk, own, &marked);
+                image.is_written &= image.is_compared;
+                if takes_snapshot(disk, own) && !host.vouches_for_names(&own.location) {
+                    image.snapshot = Some(Arc::new(Snapshot::make(job, domain, (disk, own))?));
+                }
+                images.extend((image.is_compared || image.snapshot.is_some()).then_some(image));
             }
         }
-        let this = Self(disks.iter().flat_map(Image::all_of).collect());
+        let this = Self(images);
         this.stop(job, domain);
         for mut bitmap in this.0.iter().filter(|it| it.is_written).map(Image::bitmap) {
             bitmap["granularity"] = WRITTEN_BYTES.into();
@@ -144,9 +171,15 @@ impl Sampler {
             let mut client = server.open(image, image.is_written.then_some(BITMAP))?;
             let dirty = client.dirty_offsets(if image.is_written { WRITTEN_COUNT } else { 0 });
             let dirty = dirty.map_err(|error| image.unreadable(error))?;
-            let blocks = choose_blocks(client.bytes, &dirty, written_end(&counters, image));
-            let hash = hash(&mut client, &blocks).map_err(|error| image.unreadable(error))?;
-            samples.push(Sample { image: image.key, blocks, hash });
+            let snapshot = image.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
+            let blocks = match whole(client.bytes).filter(|_| snapshot.is_none()) {
+                _ if !image.is_compared => Vec::new(),
+                Some(all) => all,
+                None => choose_blocks(client.bytes, &dirty, written_end(&counters, image)),
+            };
+            let hash = hash(&mut client, &blocks, snapshot.as_deref());
+            let hash = hash.map_err(|error| image.unreadable(error))?;
+            samples.push(Sample { image: image.key, blocks, hash, snapshot });
         }
         Ok(format!("{}{}{}", NOTE[0], json!(samples), NOTE[1]))
     }
@@ -157,33 +190,6 @@ impl Sampler {
             _ = libvirt.qmp(domain, "block-dirty-bitmap-remove", image.bitmap());
         }
     }
-}
-
-/// The hash of each of the `blocks` of a running guest's image, which it chooses if there are none. Once it
-/// returns, the storage has what it has read, or newer data.
-#[expect(dead_code, reason = "no proof reads an image ahead of the pause yet")]
-pub(super) fn hash_running(
-    libvirt: &mut Connection,
-    (domain, qemu): (&Domain, &Process),
-    image: &NetworkImage,
-    blocks: &mut Vec<(u64, u32)>,
-) -> Result<Vec<u64>, DiskError> {
-    let (name, node) = (image.location.to_string(), image.node_name().unwrap_or_default());
-    let image = &Image { key: 0, name, node, is_written: image.is_top };
-    let written_end = written_end(&counters(libvirt, domain)?, image);
-    stop_leftover_server(libvirt, (domain, qemu));
-    let mut server = Server::start(libvirt, (domain, qemu))?;
-    let mut client = server.open(image, None)?;
-    if blocks.is_empty() {
-        // A new cluster of qcow2 may end in zeros.
-        *blocks = choose_blocks(client.bytes, written_end.checked_sub(1).as_slice(), written_end);
-    }
-    let read = client.read(blocks).map_err(|error| image.unreadable(error))?;
-    drop(server);
-    if image.is_written {
-        flush_node(libvirt, domain, &image.node, &image.name)?;
-    }
-    Ok(read.iter().map(|it| xxh3_64(it)).collect())
 }
 
 fn counters(libvirt: &mut Connection, domain: &Domain) -> Result<Value, Error> {
@@ -208,8 +214,17 @@ fn choose_blocks(bytes: u64, dirty: &[u64], written_end: u64) -> Vec<(u64, u32)>
     BTreeSet::from_iter(within).into_iter().collect()
 }
 
-fn hash(client: &mut Client, blocks: &[(u64, u32)]) -> io::Result<u64> {
-    Ok(xxh3_64(&client.read(blocks)?.concat()))
+/// All the blocks of an image that is small enough for that.
+fn whole(bytes: u64) -> Option<Vec<(u64, u32)>> {
+    const STEP: u64 = WHOLE_BYTES / MAX_COUNT as u64;
+    let block = |index: u64| (index * STEP, (bytes - index * STEP).min(STEP) as u32);
+    (bytes <= WHOLE_BYTES).then(|| (0..bytes.div_ceil(STEP)).map(block).collect())
+}
+
+fn hash(client: &mut Client, blocks: &[(u64, u32)], snapshot: Option<&str>) -> io::Result<u64> {
+    let mut parts = client.read(blocks)?;
+    parts.extend(snapshot.map(Vec::from));
+    Ok(xxh3_64(&parts.concat()))
 }
 
 /// Adds a note to a guest's state, where neither QEMU nor libvirt heeds it, nor the last release: at the end
@@ -246,34 +261,46 @@ pub(crate) fn samples_in(state: &[u8], is_streamed: bool) -> io::Result<Vec<Samp
     }
 }
 
-/// On the destination, between Finish and Resume: fails unless its QEMU reads what the source's has.
+/// On the destination, between Finish and Resume: fails unless its QEMU shows what the source's has, and
+/// that is a proof for each of the `nodes` that needs one.
 pub(crate) fn compare(
-    samples: &[Sample],
+    (samples, nodes): (&[Sample], &[ProvenNode]),
     libvirt: &mut Connection,
     (domain, pid): (&Domain, i32),
 ) -> Result<(), DiskError> {
-    if samples.is_empty() {
+    if samples.is_empty() && nodes.iter().all(|node| !node.needs_proof) {
         return Ok(());
     }
     let qemu = &Process::adopt(pid.cast_unsigned())?.ok_or(io::Error::other("QEMU has exited"))?;
     let disks = libvirt.disks(domain, false)?;
+    let has_snapshots = samples.iter().any(|sample| sample.snapshot.is_some());
+    let listed = has_snapshots.then(|| snapshots::listed(libvirt, domain)).transpose()?;
     let mut server = Server::start(libvirt, (domain, qemu))?;
-    for image in disks.iter().flat_map(Image::all_of) {
-        let Some(sample) = samples.iter().find(|it| it.image == image.key) else { continue };
-        let blocks = sample.blocks.get(..MAX_COUNT).unwrap_or(&sample.blocks);
-        let own = hash(&mut server.open(&image, None)?, blocks);
-        if own.map_err(|error| image.unreadable(error))? != sample.hash {
-            return Err(DiskError::Refused(other_data(&image.name, "here")));
+    let images =
+        disks.iter().flat_map(|disk| provable(disk).filter_map(|own| Image::new(disk, own)));
+    for image in images {
+        let mut is_proven = false;
+        if let Some(sample) = samples.iter().find(|sample| sample.image == image.key) {
+            let blocks = sample.blocks.get(..MAX_COUNT).unwrap_or(&sample.blocks);
+            let has_snapshot = |name: &&str| listed.iter().any(|all| all.has(&image.node, name));
+            let snapshot = sample.snapshot.as_deref().filter(has_snapshot);
+            let mut client = server.open(&image, None)?;
+            let own = hash(&mut client, blocks, snapshot);
+            if own.map_err(|error| image.unreadable(error))? != sample.hash {
+                return Err(DiskError::Refused(format!(
+                    "{} holds other data here than the guest has on the source; see whether another \
+                     image has taken that name, or the destination's connection leads to another server",
+                    image.name
+                )));
+            }
+            is_proven = snapshot.is_some() || whole(client.bytes).is_some_and(|all| all == blocks);
+        }
+        let is_owed = |own: &ProvenNode| own.needs_proof && own.node.as_ref() == Some(&image.node);
+        if !is_proven && nodes.iter().any(is_owed) {
+            return Err(format!("the source has sent no proof of {}", image.name).into());
         }
     }
     Ok(())
-}
-
-pub(super) fn other_data(image: &str, place: &str) -> String {
-    format!(
-        "{image} holds other data {place} than the guest has on the source; see whether another image \
-         has taken that name, or the destination's connection leads to another server"
-    )
 }
 
 /// Stops an NBD server that a dead agent has left in a QEMU. libvirt's backups need their own.
@@ -372,8 +399,20 @@ mod tests {
     }
 
     #[test]
+    fn a_small_image_is_read_whole() {
+        for bytes in [0, 512, (1 << 20) + 512, WHOLE_BYTES] {
+            let blocks = whole(bytes).unwrap();
+            let follow =
+                |end, &(at, length): &(u64, u32)| (at == end).then(|| at + u64::from(length));
+            assert_eq!(blocks.iter().try_fold(0, follow), Some(bytes));
+            assert!(blocks.len() <= MAX_COUNT);
+        }
+        assert_eq!(whole(WHOLE_BYTES + 1), None);
+    }
+
+    #[test]
     fn a_note_travels_in_either_state_and_no_guest_can_forge_one() {
-        let samples = [Sample { image: 1, blocks: vec![(0, 512)], hash: 2 }];
+        let samples = [Sample { image: 1, blocks: vec![(0, 512)], hash: 2, snapshot: None }];
         let note = format!("{}{}{}", NOTE[0], json!(samples), NOTE[1]);
         for (state, is_streamed) in
             [(format!("<cookie/>\0{note}\0"), true), (format!("{note}\x06\0\0\0\x02{{}}"), false)]

@@ -14,6 +14,8 @@ use decant_vmm::disks::peers::{
 };
 use decant_vmm::qemu::await_completions;
 
+use super::identity::is_provable;
+use super::samples::{is_compared, with_bitmaps};
 use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
@@ -179,23 +181,29 @@ impl Libvirt {
         };
         await_completions(qmp, ANSWER_TIMEOUT).map_err(text)?;
         let sizes = node_sizes(libvirt, domain).map_err(text)?;
-        let mut images = Vec::new();
+        let (marked, mut images) =
+            (with_bitmaps(libvirt, domain, &disks).map_err(text)?, Vec::new());
         for (disk, image, addresses, attached) in found {
             let can_grow = disk.is_writable && image.is_top && !image.is_raw;
+            let bytes = image.node_name().and_then(|node| sizes.get(&node).copied());
+            // Of the three protocols, only RBD lets QEMU make an image larger.
+            let final_bytes = bytes.filter(|_| !(can_grow && is_ceph(&image.location)));
+            let is_proven = !copied.contains(&disk.target.as_str())
+                && !self.vouches_for_names(&image.location)
+                && is_provable(disk, image, final_bytes, is_compared(disk, image, &marked));
             let served = ServedImage {
+                is_proven,
                 resolved: attached.resolved.iter().map(SocketAddr::ip).collect(),
                 peers: addresses
                     .into_iter()
                     .map(describe)
                     .collect::<Result<_, _>>()
                     .map_err(text)?,
-                bytes: image
-                    .node_name()
-                    .and_then(|it| sizes.get(&it).copied())
-                    .filter(|_| !can_grow),
+                bytes: bytes.filter(|_| !can_grow),
                 ..by_name(disk, image)
             };
             attached.check_outlives_host(&served.peers)?;
+            self.check_identity(&image.location, is_proven)?;
             images.push(image_of(served));
         }
         Ok(images)
@@ -219,6 +227,7 @@ impl Libvirt {
                 }
             };
             attached.check_outlives_host(&peers)?;
+            self.check_identity(location, false)?;
             let resolved = resolved.iter().map(SocketAddr::ip).collect();
             let served = ServedImage { resolved, peers, ..by_name(disk, image) };
             Ok(Image { only_defined: true, ..image_of(served) })
@@ -257,6 +266,7 @@ fn by_name(disk: &Disk, image: &NetworkImage) -> ServedImage {
         resolved: Vec::new(),
         peers: Vec::new(),
         bytes: None,
+        is_proven: false,
         copy: None,
     }
 }

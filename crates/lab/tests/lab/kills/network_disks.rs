@@ -385,6 +385,66 @@ fn a_disk_that_has_taken_the_name_or_the_address_of_the_guests_is_not_resumed_on
     });
 }
 
+/// Gives the guest a second RBD image, which it never touches, and which is too large to be compared whole.
+fn attach_idle_image(rig: &Rig, guest: &Guest) -> Result<String> {
+    let name = format!("{}-idle", guest.name);
+    let (source, file) =
+        (rig.storage()?.serve(Rbd, &name, 4 * MIB)?, Libvirtd::shared_directory().join("idle.xml"));
+    let target = "<target dev='vdz' bus='virtio'/>";
+    fs::write(&file, format!("<disk type='network'><driver type='raw'/>{source}{target}</disk>"))?;
+    rig.virsh("a", &format!("attach-device {} {} --persistent", guest.name, file.display()))?;
+    Ok(format!("vms/{name}"))
+}
+
+fn await_no_snapshot(rig: &Rig, image: &str) -> Result<()> {
+    rig.retry("its snapshot to go", || {
+        let listed = rig.storage()?.script(&format!("rbd snap ls {image}"))?;
+        ensure!(listed.trim().is_empty(), "{listed}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_clone_of_an_idle_rbd_image_is_not_resumed_on() {
+    in_sandbox(|options| {
+        let table @ Table { rig, .. } = &table(Victim::Controller, options)?;
+        for (name, carrier) in [("web", Decant), ("db", Libvirt)] {
+            let mut guest = boot(rig, name, Rbd, carrier)?;
+            let image = attach_idle_image(rig, &guest)?;
+            let swap =
+                format!("rbd rename {image} {image}-own; rbd cp --no-progress {image}-own {image}");
+            rig.storage()?.script(&swap).and_then(|_| rig.settle(name))?;
+            table.order(name, "b");
+            let failure = last_move(rig, &guest)?.failure.context("it has moved")?;
+            ensure!(failure.message.contains("-idle holds other data here"), "{failure:?}");
+            guest.check_at_rest(rig)?;
+            await_no_snapshot(rig, &format!("{image}-own"))?;
+
+            rig.storage()?.script(&format!(
+                "rbd rename {image} {image}-clone; rbd rename {image}-own {image}"
+            ))?;
+            expect_move(rig, &mut guest, carrier)?;
+            await_no_snapshot(rig, &image)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_rbd_image_keeps_no_snapshot_if_its_guest_dies_in_a_move() {
+    in_sandbox(|options| {
+        let table @ Table { rig, .. } = &table(Victim::Controller, options)?;
+        let guest = boot(rig, "web", Rbd, Decant)?;
+        rig.settle("web")?;
+        move_until(table, &guest, ("b", Before(PREPARE)), || {
+            let listed = rig.storage()?.script("rbd snap ls vms/web")?;
+            ensure!(listed.contains("decant-proof-"), "{listed}");
+            rig.script("a", "kill -9 $(cat /run/libvirt/qemu/web.pid)")
+        })?;
+        await_no_snapshot(rig, "vms/web")
+    });
+}
+
 #[test]
 fn a_call_fails_if_another_disk_has_taken_the_address_of_the_guests() {
     in_sandbox(|options| {
