@@ -176,7 +176,8 @@ fn remove_tpm_directory(state: &Path, uuid: Uuid) {
         return;
     };
     let passing = ["volatilestate", "savestate"].map(|ending| state.with_extension(ending));
-    for file in passing.into_iter().chain([directory.join(".lock")]) {
+    let others = [".lock", "TMP2-00.permall", "TMP-00.permall"].map(|name| directory.join(name));
+    for file in passing.into_iter().chain(others) {
         _ = fs::remove_file(file);
     }
     _ = fs::remove_dir(directory).and_then(|()| fs::remove_dir(own));

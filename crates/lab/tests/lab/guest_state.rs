@@ -188,7 +188,7 @@ fn a_tpm_state_that_is_shared_unknown_to_libvirt_bars_the_move() {
 const CERTIFIED: &str = "swtpm-localca";
 
 #[test]
-fn a_tpm_state_is_saved_before_libvirt_overwrites_or_deletes_it() {
+fn a_tpm_state_is_saved_before_libvirt_overwrites_it() {
     in_sandbox(|options| {
         let rig = Rig::start(2, 10.0, with_swtpm(options))?;
         let state = start_with_tpm(&rig, "web", MigrationEngine::Decant, true)?;
@@ -202,7 +202,9 @@ fn a_tpm_state_is_saved_before_libvirt_overwrites_or_deletes_it() {
         assert_eq!(rig.settle("web")?, Some("b"));
         let saved = "/var/lib/libvirt/decant/files/*permall.decant-old-*";
         rig.script("b", &format!("cmp /var/old {saved}"))?;
-        rig.script("a", &format!("grep -q {CERTIFIED} {saved}")).map(drop)
+        rig.script("b", &format!("grep -q {CERTIFIED} {state}"))?;
+        let keeps_none = r#"test -z "$(find /var/lib/libvirt -name '*permall*')""#;
+        rig.retry("the source to keep no keys", || rig.script("a", keeps_none).map(drop))
     });
 }
 
