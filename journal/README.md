@@ -254,6 +254,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DS1](bug-ds1-frozen-destination.md). A libvirtd that froze on the destination killed the guest on both hosts.
 - [SS4, SS5](guest-events.md). A move lost a guest's pending reboot, and its panic.
 - [SS6, WD1](bug-ss6-watchdog-in-postcopy.md). A watchdog ended a guest that waited for a page.
+- [SS7](bug-ss7-variables-left-behind.md). A guest's UEFI variables stayed on its source, and copies of its keys piled up.
+- [SS10](bug-ss10-failed-tpm.md). After a full disk, each move of a TPM's domain failed in its pause.
 - [SS8](bug-ss8-abort-says-done.md). `virsh domjobabort` succeeded, and the guest moved.
 - [SS9](bug-ss9-hard-reboot-counted-as-lost.md). A tenant's hard reboot counted as a lost VM.
 - [DK1](bug-dk1-zero-write-aborts-qemu.md). A zero write aborted QEMU under a blocking mirror.
