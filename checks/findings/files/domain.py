@@ -6,6 +6,7 @@ import random
 import re
 import uuid
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from hosts import Host
@@ -28,6 +29,13 @@ def prepare_storage(hosts: list[Host]) -> None:
 
 def digests(paths: list[Path]) -> dict[str, str]:
     return {str(it): hashlib.sha1(it.read_bytes()).hexdigest() for it in paths if it.is_file()}
+
+
+def has_data(path: Path) -> bool:
+    """A copy of the variables' template has only zeros."""
+    with suppress(FileNotFoundError):
+        return any(path.read_bytes())
+    return False
 
 
 class Domain:
@@ -91,7 +99,7 @@ class Domain:
         """The files on that host's disk that have its variables or its TPM's keys, in their place or saved."""
         found = host.sh(f"find /var/lib/libvirt -xdev -type f -size +0 -not -path '{QEMU}/ram/*' 2>/dev/null", check=False).splitlines()
         is_own = re.compile(rf"{self.name}_VARS|{self.uuid}.*permall|/decant/.*permall")
-        return [path for path in found if is_own.search(path)]
+        return [path for path in found if is_own.search(path) and has_data(host.path(path))]
 
     def printed_on(self, host: Host) -> int:
         """Grows while the guest runs on that host."""

@@ -125,7 +125,9 @@ class Move:
         # An agent that has restarted may first have to ask how the move ended.
         if not wait(lambda: not elsewhere() or time.sleep(0.5), Move.patience):
             Move.patience = 0
-        judge_state_files(domain.state_files(domain.host), elsewhere(), {domain.variables, domain.tpm})
+        # swtpm makes each of its writes in a new file beside its state.
+        at_home = [path for path in domain.state_files(domain.host) if Path(path).name != "TMP2-00.permall"]
+        judge_state_files(at_home, elsewhere(), {domain.variables, domain.tpm})
 
     def prepare(self) -> str:
         """Gives the command that orders the move."""
@@ -292,7 +294,9 @@ class Move:
         self.said, self.outcome.said_success = caller.communicate()[0].strip(), caller.returncode == 0
         for kind, command in self.commands:
             say(f"    {kind} -> {command.returncode} {command.communicate()[0].strip()[-150:]!r}")
-            if kind == "virsh checkpoint" and command.returncode == 0:
+            # A checkpoint of the destination's waiting copy dies with that QEMU.
+            has_died = (kind, "destination") in self.plan.faults and "destination" in self.outcome.killed and self.alive_on() == ["source"]
+            if kind == "virsh checkpoint" and command.returncode == 0 and not has_died:
                 self.domain.note_checkpoint("meanwhile")
 
     def find_guest(self) -> None:
