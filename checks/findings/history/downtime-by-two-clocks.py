@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """downtime-by-two-clocks.py SECONDS: the destination's clock is so far behind. A cut holds up the commit for over 3 s, and the source's
-agent restarts meanwhile, so it measures nothing. The move's downtime must be no shorter than the guest's pause. With 0, it is a control."""
+agent restarts meanwhile, so it measures nothing. The move's downtime must be marked as a bound, and be no shorter than the guest's pause."""
 import os
 import signal
 import sys
@@ -57,4 +57,4 @@ fleet.rules("cut", None)
 until(lambda: shown()["phase"] == "completed", 60, "end of the move")
 old, *_, new = fleet.copies(vm)
 stood, said = new.steps["resume"] - old.steps["pause"], shown()["stats"]["downtime_us"] / 1e6
-verdict(said < stood - 1, f"a downtime of {said:.2f} s is reported for a pause of {stood:.2f} s")
+verdict(said < stood - 0.1 or not shown()["stats"].get("is_downtime_bound"), f"a downtime of {said:.2f} s is reported for a pause of {stood:.2f} s")

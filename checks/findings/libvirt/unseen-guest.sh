@@ -25,6 +25,7 @@ emulator)
     timeout 120 decant host drain a 2>&1 | tee "$W/said"
     grep -q homemade "$W/said" && fine "the emulator blocks the drain"
     grep -q 'may be rebooted' "$W/said" && await 60 advances a web || fail "the drain"
+    grep -q 'unless it runs guests .* that decant does not know' "$W/said" && fine "the drain says what it cannot see"
     bug "a host is drained, with a guest in an unknown emulator" ;;
 agent-down)
     define a web

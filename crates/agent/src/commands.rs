@@ -216,6 +216,7 @@ impl Agent {
             soft_reboots: self.soft_reboots,
             watermark,
             capacity_mib: self.config.capacity_mib,
+            memory_pools: crate::memory_pools::read(self.config.capacity_mib),
             stream_port: self.engine.port(),
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),

@@ -71,7 +71,8 @@ impl Baseline {
 
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
     let Found { name, memory_mib, settings, activity, .. } = found;
-    let spec = settings.clone().into_spec(name, *memory_mib);
+    let spec =
+        settings.clone().into_spec(name, *memory_mib).with_huge_pages(found.demands.has_huge_pages);
     let spec = spec.with_pause(*activity == Activity::Paused);
     let state = match activity {
         Activity::Starting => CopyState::Booting,

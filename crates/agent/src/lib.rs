@@ -17,6 +17,7 @@ mod files;
 mod grant;
 mod host;
 mod inventory;
+pub mod memory_pools;
 mod metrics;
 mod moving;
 mod owner;

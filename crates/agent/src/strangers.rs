@@ -475,17 +475,6 @@ mod tests {
         assert!(is_seen(&root));
     }
 
-    /// Nothing tells it from any other process.
-    #[test]
-    #[should_panic(expected = "the guest is not seen")]
-    fn known_issue_n1_a_guest_of_an_unknown_emulator_is_seen() {
-        let root = root_with_guest("[heap]");
-        let process = root.path().join("proc/7");
-        fs::remove_file(process.join("fd/9")).unwrap();
-        symlink("/opt/homemade-emulator", process.join("exe")).unwrap();
-        assert!(is_seen(&root), "the guest is not seen");
-    }
-
     #[test]
     fn a_host_is_in_doubt_while_a_domain_is_unlisted_or_libvirtd_is_silent() {
         let root = root_with_domain("web");

@@ -54,6 +54,9 @@ pub struct Report {
     pub watermark: Watermark,
     /// The limit on the sum of its VMs' memory.
     pub capacity_mib: u64,
+    /// The limits on each kind of that memory. Without them, domains are not marked with their kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_pools: Option<MemoryPools>,
     /// The port on which the agent accepts migration connections.
     pub stream_port: u16,
     /// The stream features that the agent supports.
@@ -134,6 +137,15 @@ pub struct Report {
     /// Sampled memory statistics of the running guests, by VM name.
     #[serde(default)]
     pub memory_stats: BTreeMap<String, MemoryStats>,
+}
+
+/// A host's two kinds of memory. The kernel sets huge pages aside, and no other guest can use them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MemoryPools {
+    /// The limit on the VMs that have no huge pages.
+    pub ordinary_mib: u64,
+    /// The size of the pool of huge pages, used or free.
+    pub huge_mib: u64,
 }
 
 /// The names, sorted, of a host's domains that either run or are defined, but not both.

@@ -13,6 +13,9 @@ pub const LIBVIRT: &str = "libvirt";
 /// The key in the [`VmSpec::settings`] of a domain that would move paused.
 const PAUSED: &str = "paused";
 
+/// The key in the [`VmSpec::settings`] of a domain whose RAM comes from the pool of huge pages.
+const HUGE_PAGES: &str = "huge_pages";
+
 /// Follows a cloud's name in [`DomainSettings::why`]. Controllers read it, so it must not change.
 const RUNS_IT: &str = " runs it and would lose track of it";
 
@@ -86,6 +89,19 @@ impl VmSpec {
         self
     }
 
+    /// Whether it is a domain whose RAM all comes from its host's pool of huge pages.
+    pub fn has_huge_pages(&self) -> bool {
+        self.vmm == LIBVIRT && self.settings[HUGE_PAGES] == true
+    }
+
+    /// The same domain, marked as having huge pages if it has.
+    pub fn with_huge_pages(mut self, has_them: bool) -> Self {
+        if has_them {
+            self.settings[HUGE_PAGES] = true.into();
+        }
+        self
+    }
+
     /// Its settings, if it is a domain.
     pub fn domain(&self) -> Option<DomainSettings> {
         (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
@@ -119,7 +135,8 @@ impl VmSpec {
         let domain =
             DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
         let settings = domain.into_spec(&self.name, 0).settings;
-        Some(Self { settings, ..self.clone() }.with_pause(self.is_paused()))
+        let spec = Self { settings, ..self.clone() }.with_pause(self.is_paused());
+        Some(spec.with_huge_pages(self.has_huge_pages()))
     }
 
     /// Why decant's engine would not move it, fit for a terminal.

@@ -472,8 +472,11 @@ pub struct Stats {
     /// Why precopy ended.
     pub switchover_reason: Option<String>,
     /// The downtime: from the pause until the source heard that the guest runs. If the source did not
-    /// measure it, the controller works it out from both timelines.
+    /// measure it, the controller gives the longest that it can have been.
     pub downtime_us: Option<u64>,
+    /// `downtime_us` was not measured, and is only an upper bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_downtime_bound: bool,
     /// The brownout that a switchover would bring, as last forecast.
     #[serde(default)]
     pub brownout_forecast_us: Option<u64>,

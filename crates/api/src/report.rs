@@ -80,6 +80,9 @@ pub struct MoveTotals {
     pub p99_downtime_us: Option<u64>,
     /// The longest of them.
     pub longest_downtime_us: Option<u64>,
+    /// How many of them were not measured, and count at their upper bounds.
+    #[serde(default)]
+    pub downtime_bounds: usize,
 }
 
 /// A move that has ended. Times are in milliseconds since 1970, by its hosts' clocks if it reached them.
@@ -94,4 +97,7 @@ pub struct PastMove {
     pub ended_ms: u64,
     /// How long the guest was paused, if that is known.
     pub downtime_us: Option<u64>,
+    /// `downtime_us` was not measured, and is only an upper bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_downtime_bound: bool,
 }

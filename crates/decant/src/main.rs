@@ -19,7 +19,7 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller, post_hook_ends};
 
-use commands::{certs, events, host, migration, rebalance, report, rollout, vm};
+use commands::{certs, events, host, migration, rebalance, report, rollout, store, vm};
 use error::Error;
 use session::SessionArgs;
 
@@ -68,6 +68,9 @@ enum Command {
     Rebalance(rebalance::Command),
     /// Report on the night: each host's times and kernel, and each VM's moves
     Report(report::Args),
+    /// Carry hosts and rules to another store, as when going over to etcd
+    #[command(subcommand)]
+    Store(store::Command),
     /// Show what has happened, and who asked for what
     Events(events::Args),
     /// Check this machine and the fleet, and say how to mend what is wrong
@@ -183,6 +186,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
         Command::Rebalance(command) => command.run(&session.open()?).await,
+        Command::Store(command) => command.run(&session).await,
         Command::Report(args) => args.run(&session.open()?).await,
         Command::Doctor(args) => args.run(&session).await,
         Command::CheckHost { config } => {

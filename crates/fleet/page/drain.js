@@ -57,8 +57,8 @@ function steps(host, now_ms) {
 
 const link = (id, vm) => make("a", { href: `#${id}`, title: vm }, vm);
 
-function endedSpan({ migration, vm, destination, phase, failure, engine, started_ms, ended_ms, downtime_us }) {
-  const downtime = downtime_us ? `, downtime ${time(downtime_us / 1000)}` : "";
+function endedSpan({ migration, vm, destination, phase, failure, engine, started_ms, ended_ms, downtime_us, is_downtime_bound }) {
+  const downtime = downtime_us ? `, downtime ${is_downtime_bound ? "at most " : ""}${time(downtime_us / 1000)}` : "";
   const note = failure ? make("span", { title: failure.message }, word(phase), `: ${failure.message}`) : `by ${engine}${downtime}`;
   return { label: link(migration, vm), destination, tone: phase, from: started_ms, to: ended_ms, note };
 }

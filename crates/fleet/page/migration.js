@@ -40,7 +40,7 @@ export function showMigration(migration, samples) {
   const facts = [
     stats.sent_bytes && `${bytes(stats.sent_bytes)} sent`,
     stats.rounds.length && count(stats.rounds.length, "round"),
-    stats.downtime_us && `downtime ${time(stats.downtime_us / 1000)}`,
+    stats.downtime_us && `downtime ${stats.is_downtime_bound ? "at most " : ""}${time(stats.downtime_us / 1000)}`,
     stats.remote_faults && `${count(stats.remote_faults, "page")} fetched on demand`,
     (stats.lacks_source_counts || stats.lacks_destination_counts) && "some counts missing or too low",
   ];
@@ -135,13 +135,13 @@ function bands(samples, x) {
 }
 
 // A pause is shorter than the time between samples, so it is a line at the first sample after precopy.
-function pause(samples, x, { downtime_us }) {
+function pause(samples, x, { downtime_us, is_downtime_bound }) {
   const after = samples.find((it) => !isPrecopy(it));
   if (!after || !downtime_us) return [];
   const [at, isLeft] = [x(after.at_ms), x(after.at_ms) < WIDTH / 2];
   const place = { x: at + (isLeft ? 4 : -4), y: UPPER[1] + 15, "text-anchor": isLeft ? "start" : "end" };
   return [
     make("line", { class: "handover", x1: at, x2: at, y1: 18, y2: LOWER[1] }),
-    make("text", { class: "handover", ...place }, `downtime, ${time(downtime_us / 1000)}`),
+    make("text", { class: "handover", ...place }, `downtime, ${is_downtime_bound ? "at most " : ""}${time(downtime_us / 1000)}`),
   ];
 }

@@ -15,10 +15,11 @@ export function showReport({ since_ms, until_ms, dropped_until_ms, time_zone, to
     ["failed", totals.lost, "lost"],
   ].flatMap(([tone, number, text]) => (number ? [", ", word(tone, `${number} ${text}`)] : []));
   const [median, p99, longest] = ["median", "p99", "longest"].map((it) => time(totals[`${it}_downtime_us`] / 1000));
+  const bounds = totals.downtime_bounds ? `; ${totals.downtime_bounds} not measured, and counted at their upper bounds` : "";
   show(
     "report",
     make("p", {}, `${period}: ${count(totals.completed, "move")} completed (${totals.by_libvirt} by libvirt)`, ...mishaps, "."),
-    totals.longest_downtime_us === null ? "" : make("p", {}, `Downtime: median ${median}, 99th percentile ${p99}, longest ${longest}.`),
+    totals.longest_downtime_us === null ? "" : make("p", {}, `Downtime: median ${median}, 99th percentile ${p99}, longest ${longest}${bounds}.`),
     dropped_until_ms === null ? "" : word("blocked", `The moves until ${clock(dropped_until_ms)} are no longer kept.`),
   );
 }

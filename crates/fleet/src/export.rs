@@ -32,9 +32,9 @@ pub fn hosts_csv(hosts: &[ReportedHost]) -> String {
 
 /// A row for each move.
 pub fn moves_csv(moves: impl IntoIterator<Item = PastMove>) -> String {
-    let head =
-        "vm,source,destination,started,ended,outcome,engine,downtime_us,memory_mib,migration,cause";
-    let row = |PastMove { summary: it, started_ms, ended_ms, downtime_us }| {
+    let head = "vm,source,destination,started,ended,outcome,engine,downtime_us,memory_mib,migration,cause,\
+         is_downtime_bound";
+    let row = |PastMove { summary: it, started_ms, ended_ms, downtime_us, is_downtime_bound }| {
         let outcome = it.outcome().unwrap_or_default();
         [
             it.vm,
@@ -48,6 +48,7 @@ pub fn moves_csv(moves: impl IntoIterator<Item = PastMove>) -> String {
             (it.total_bytes >> 20).to_string(),
             it.migration.to_string(),
             it.failure.map(|failure| failure.message).unwrap_or_default(),
+            is_downtime_bound.to_string(),
         ]
     };
     csv(head, moves.into_iter().map(row))

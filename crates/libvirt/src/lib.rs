@@ -16,6 +16,7 @@ mod cookie;
 pub mod disks;
 pub mod files;
 mod guest_state;
+mod huge_pages;
 mod labels;
 mod managed_save;
 pub mod message;

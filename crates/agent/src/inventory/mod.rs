@@ -182,6 +182,8 @@ impl Inventory {
         let entry = self.entries.get(name).ok_or_else(|| RequestError::Unknown(name.clone()))?;
         // The attempt lacks the parameters that an older destination does not know.
         let wanted = VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() };
+        // A controller of 0.3.0 drops that mark when it chooses the carrier.
+        let wanted = wanted.with_huge_pages(entry.spec.has_huge_pages());
         // The destination may be what keeps the engine from moving a domain.
         let by_libvirt = wanted.domain().and_then(|it| entry.spec.by_libvirt(it.why?));
         // A move of the proxy's chooses its carrier itself, whatever the survey has found since.

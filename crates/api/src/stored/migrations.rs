@@ -249,6 +249,8 @@ struct StoredStats {
     switchover_reason: Option<String>,
     #[serde(rename = "pause_us")]
     downtime_us: Option<u64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_downtime_bound: bool,
     #[serde(default)]
     brownout_forecast_us: Option<u64>,
     #[serde(default, with = "super")]

@@ -21,6 +21,9 @@ const TO_RESTART: &str = "shut down, to be started before the host opens";
 pub const NEEDS_CONFIRM: &str = "its agent says that the store was lost or put back, so no VM is \
                                  booted, shut down or started again; add any host that is missing, \
                                  then say `decant host confirm`";
+pub const RULES_GONE: &str = "the store may lack pins, anti-affinity groups, labels, racks and cordons \
+                              that another had; `decant store export --from OLD_STORE` and \
+                              `decant store import` bring them";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -118,6 +121,9 @@ impl Command {
                 return Ok(());
             }
             Self::Confirm => {
+                if controller.hosts().await?.iter().any(|host| host.needs_confirm) {
+                    show::note(RULES_GONE);
+                }
                 controller.confirm_hosts().await?;
                 output.done("the list of hosts is complete; VMs may be booted".into());
                 return Ok(());
@@ -179,7 +185,8 @@ async fn drain(
         let outcome = match &host.drain {
             Some(Drain::Drained) => {
                 format!(
-                    "host {name} drained in {}; it may be rebooted",
+                    "host {name} drained in {}; it may be rebooted, unless it runs guests or serves storage \
+                     by a program that decant does not know",
                     units::time(started.elapsed())
                 )
             }
@@ -268,7 +275,7 @@ fn list(hosts: &[Host]) -> String {
 /// The most pressing remark on a host, and then the domains that are off.
 fn note(host: &Host) -> String {
     let remark = (host.unreachable_reason.clone().or(show::unbelieved_room(host)))
-        .or(host.needs_confirm.then(|| NEEDS_CONFIRM.into()))
+        .or(host.needs_confirm.then(|| format!("{NEEDS_CONFIRM}; {RULES_GONE}")))
         .or(host.may_reboot.as_ref().map(|why| format!("it may reboot: {why}")))
         .or(host.compute_service.as_ref().map(compute_service))
         .or(host.cloud.as_ref().map(|how| format!("it is a cloud's: {how}")))

@@ -11,6 +11,7 @@ pub mod rebalance;
 pub mod report;
 mod revoke;
 pub mod rollout;
+pub mod store;
 pub mod vm;
 mod vm_check;
 mod vm_rules;

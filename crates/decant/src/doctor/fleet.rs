@@ -13,7 +13,7 @@ use decant_trust::{Crl, Identity, Principal};
 use futures_util::{StreamExt, stream};
 
 use super::{Finding, Outcome, Severity, check_expiry, failed, ok, warning};
-use crate::commands::host::NEEDS_CONFIRM;
+use crate::commands::host::{NEEDS_CONFIRM, RULES_GONE};
 use crate::session::SessionArgs;
 use crate::{Error, show};
 
@@ -75,7 +75,9 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
     };
     findings.push(summary.of("hosts"));
     if let Some(witness) = all.iter().find(|it| it.needs_confirm) {
-        findings.push(warning(NEEDS_CONFIRM).of(format!("host {}", witness.name)));
+        findings.push(
+            warning(format!("{NEEDS_CONFIRM}; {RULES_GONE}")).of(format!("host {}", witness.name)),
+        );
     }
     let is_loopback =
         |host: &&Host| host.migration_address.unwrap_or(host.address.ip()).is_loopback();

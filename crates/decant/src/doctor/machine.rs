@@ -34,6 +34,7 @@ pub fn agent(path: &Path) -> Vec<Finding> {
         state_dir(&config.state_dir).of("state_dir"),
         certificate(config.identity(), config.certs.as_deref()).of("agent's certs"),
     ];
+    findings.extend(huge_pool(config.capacity_mib).map(|pool| pool.of("huge pages")));
     findings.extend(cgroups(&config).map(|it| it.of("cgroup")));
     findings.extend(super::bonds::check(Path::new(NETWORK_DEVICES)));
     findings
@@ -117,6 +118,14 @@ fn memory_dir(dir: &Path, capacity_mib: u64) -> Outcome {
         ));
     }
     ok(format!("{dir} is a huge-page tmpfs with {} for a capacity of {capacity}", bytes(room)))
+}
+
+/// Says how the capacity is split, if the host has a pool of huge pages.
+fn huge_pool(capacity_mib: u64) -> Option<Outcome> {
+    let pools =
+        decant_agent::memory_pools::read(capacity_mib).filter(|pools| pools.huge_mib > 0)?;
+    let (huge, ordinary) = (mib(pools.huge_mib), mib(pools.ordinary_mib));
+    Some(ok(format!("{huge} are for guests with huge pages alone; all others may have {ordinary}")))
 }
 
 fn state_dir(dir: &Path) -> Outcome {

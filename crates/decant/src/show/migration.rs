@@ -20,7 +20,10 @@ pub fn list(migrations: &[Migration]) -> String {
             word(migration.phase),
             sent(migration),
             duration_us(migration).map_or("-".into(), micros),
-            migration.stats.downtime_us.map_or("-".into(), micros),
+            migration
+                .stats
+                .downtime_us
+                .map_or("-".into(), |us| super::downtime(us, migration.stats.is_downtime_bound)),
             word(migration.engine),
         ]
     };
@@ -92,7 +95,11 @@ pub fn headline(migration: &Migration) -> String {
         };
         line += &format!(": no progress for {stalled_s} s; {advice}");
     } else if let (Some(took_us), Some(downtime_us)) = (duration_us(migration), stats.downtime_us) {
-        line += &format!(" in {}, downtime {}", micros(took_us), micros(downtime_us));
+        line += &format!(
+            " in {}, downtime {}",
+            micros(took_us),
+            super::downtime(downtime_us, stats.is_downtime_bound)
+        );
         if let (Some(_), Some(brownout_us)) = (stats.brownout_miss, stats.postcopy_us) {
             line += &format!("; its brownout of {} missed the goal", micros(brownout_us));
         }
@@ -150,7 +157,9 @@ pub fn details(migration: &Migration, vm: Option<&Vm>) -> String {
         facts.push(("disk waits", format!("{total} in all, longest {longest}")));
     }
     facts.extend(stats.switchover_reason.clone().map(|why| ("switchover", why)));
-    facts.extend(stats.downtime_us.map(|time| ("downtime", micros(time))));
+    facts.extend(
+        stats.downtime_us.map(|time| ("downtime", super::downtime(time, stats.is_downtime_bound))),
+    );
     facts.extend(stats.postcopy_us.map(|time| {
         ("postcopy", format!("{}, {} pages fetched on demand", micros(time), stats.remote_faults))
     }));

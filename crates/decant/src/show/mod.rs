@@ -104,7 +104,27 @@ pub fn planned(moves: &[ProposedMove]) -> String {
         ]
     };
     table(["VM", "MEMORY", "FROM", "TO", "ENGINE"], moves.iter().map(row))
+        + untried(moves.len())
         + &doubts(moves.iter().map(|it| (&*it.vm, &it.doubt)))
+}
+
+/// What a dry run of any move leaves out, since it would act: libvirt's hooks run, and take resources.
+pub fn untried(moves: usize) -> &'static str {
+    match moves {
+        0 => "",
+        _ => {
+            "\nNot tried: starting each guest's VMM on its destination. A VM for which that goes wrong stays."
+        }
+    }
+}
+
+/// A downtime, or all that is known of one that was not measured.
+pub fn downtime(us: u64, is_bound: bool) -> String {
+    if is_bound {
+        format!("at most {} (not measured)", units::micros(us))
+    } else {
+        units::micros(us)
+    }
 }
 
 /// A line for each reason for which it is not known whether these VMs' moves would work.

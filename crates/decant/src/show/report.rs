@@ -71,7 +71,11 @@ fn totals(totals: &MoveTotals) -> impl Iterator<Item = String> {
         let [median, p99, longest] =
             [totals.median_downtime_us?, totals.p99_downtime_us?, totals.longest_downtime_us?]
                 .map(units::micros);
-        Some(format!("Downtime: median {median}, 99th percentile {p99}, longest {longest}"))
+        let bounds = match totals.downtime_bounds {
+            0 => String::new(),
+            count => format!("; {count} not measured, and counted at their upper bounds"),
+        };
+        Some(format!("Downtime: median {median}, 99th percentile {p99}, longest {longest}{bounds}"))
     };
     [moves].into_iter().chain(downtime())
 }
@@ -97,7 +101,13 @@ fn host_table(hosts: &[ReportedHost], clock: &Clock) -> String {
 }
 
 fn move_table(moves: &[&PastMove], clock: &Clock) -> String {
-    let row = |&&PastMove { summary: ref it, started_ms, ended_ms, downtime_us }: &&PastMove| {
+    let row = |&&PastMove {
+                   summary: ref it,
+                   started_ms,
+                   ended_ms,
+                   downtime_us,
+                   is_downtime_bound,
+               }: &&PastMove| {
         [
             Some(it.vm.clone()),
             Some(it.source.clone()),
@@ -105,7 +115,7 @@ fn move_table(moves: &[&PastMove], clock: &Clock) -> String {
             Some(clock.show(started_ms, DATE_AND_TIME)),
             between(Some(started_ms), Some(ended_ms)),
             Some(word(it.engine)),
-            downtime_us.map(units::micros),
+            downtime_us.map(|us| super::downtime(us, is_downtime_bound)),
             it.outcome().map(String::from),
         ]
         .map(cell)

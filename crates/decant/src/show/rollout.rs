@@ -92,7 +92,7 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     };
     format!(
         "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.\n\
-         This assumes {} links, {} to patch, and that each VM's memory crosses once.{}{}{}",
+         This assumes {} links, {} to patch, and that each VM's memory crosses once.{}{}{}{}",
         table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.patches.iter().map(row)),
         time(forecast.duration_ms),
         forecast.patches.len(),
@@ -100,6 +100,7 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         forecast.peak_unavailable,
         units::rate(request.link_rate),
         time(request.patch_ms),
+        super::untried(forecast.moves.len()),
         doubts(forecast.moves.iter().map(|it| (&*it.vm, &it.doubt))),
         refusals(&forecast.refusals),
         members(forecast.blocked.iter()),

@@ -48,6 +48,8 @@ impl HostFacts {
 /// What a domain's XML asks of its host.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Demands {
+    /// Whether all its RAM comes from the pool of huge pages.
+    pub has_huge_pages: bool,
     cpu: Option<GuestCpu>,
     emulator: String,
     machine_type: String,
@@ -60,6 +62,7 @@ impl Demands {
     pub(crate) fn of(xml: &DomainXml) -> Self {
         let devices = xml.network_devices().filter(|it| !networks::is_guest_port(it));
         Self {
+            has_huge_pages: xml.has_only_huge_pages(),
             cpu: xml.guest_cpu(),
             emulator: xml.emulator().unwrap_or_default(),
             machine_type: xml.machine().unwrap_or_default().into(),

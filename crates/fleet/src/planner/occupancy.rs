@@ -75,6 +75,7 @@ pub struct Vm {
     pub(super) host_selector: Labels,
     pub(super) postcopy: Postcopy,
     pub(super) max_brownout_ms: u64,
+    pub(super) has_huge_pages: bool,
     memory_mib: u64,
     group_key: Option<Key>,
 }
@@ -99,6 +100,7 @@ impl Vm {
             host_selector: rules.map(|it| it.host_selector.clone()).unwrap_or_default(),
             postcopy: parameters.postcopy,
             max_brownout_ms: parameters.max_brownout_ms,
+            has_huge_pages: spec.has_huge_pages(),
             memory_mib: spec.memory_mib,
             key: Key::of(&spec.name),
             uuid: spec.uuid().map(Key::of),

@@ -33,6 +33,10 @@ pub(super) enum Unsuitable<'a> {
     NoTrait(TraitKind, &'a str),
     #[error("has {free_mib} MiB of disk to spare in `{directory}`, not {mib} MiB")]
     NoDisk { directory: &'a str, free_mib: u64, mib: u64 },
+    #[error("has room for {free_mib} MiB outside its pool of huge pages, not {mib} MiB")]
+    NoOrdinaryMemory { free_mib: u64, mib: u64 },
+    #[error("has room for {free_mib} MiB in its pool of huge pages, not {mib} MiB")]
+    NoHugePages { free_mib: u64, mib: u64 },
     #[error("is in {}, and the VM in {} (`decant host list` shows pools)", pool(*.0), pool(*.1))]
     OtherPool(Option<&'a str>, Option<&'a str>),
     #[error("has no label `{0}={1}`, which the VM's host selector asks for")]
@@ -127,6 +131,7 @@ impl<'a> CapacityTable<'a> {
         self.check_class(subject, host, strictness)?;
         let mut kinds = TraitKind::ALL.into_iter().filter(|&it| it != TraitKind::CpuFeature);
         kinds.try_for_each(|kind| self.check_traits(kind, vm, host))?;
+        self.check_memory_pool(subject, to)?;
         if !subject.is_destination_named {
             self.check_disks(vm, to)?;
         }
@@ -162,6 +167,39 @@ impl<'a> CapacityTable<'a> {
     fn check_traits(&self, kind: TraitKind, vm: &'a Vm, host: &Host) -> Result<(), Unsuitable<'a>> {
         let missing = self.missing(kind, vm.needs[kind as usize].as_ref(), host);
         missing.map_or(Ok(()), |name| Err(Unsuitable::NoTrait(kind, name)))
+    }
+
+    /// Checks that a VM fits in its own kind of memory. Unlike the host's capacity, this never counts on
+    /// room that is still to be vacated, except in a sequence.
+    fn check_memory_pool(&self, subject: VmToPlace<'a>, to: usize) -> Result<(), Unsuitable<'a>> {
+        let (host, vm) = (&self.snapshot.hosts[to], subject.vm);
+        let Some(pools) =
+            host.report.memory_pools.filter(|pools| pools.huge_mib > 0 || vm.has_huge_pages)
+        else {
+            return Ok(());
+        };
+        let free_mib = |is_huge: bool, limit_mib: u64| {
+            let staying =
+                host.vms().iter().filter(|vm| !(self.is_sequence && self.is_reserved(vm)));
+            let all = staying.chain(self.capacity(to).reserved_in.iter().copied());
+            let of_kind = all.filter(|other| other.has_huge_pages == is_huge);
+            limit_mib.saturating_sub(of_kind.map(|other| other.mib().unsigned_abs()).sum())
+        };
+        let (huge_mib, ordinary_mib) =
+            (free_mib(true, pools.huge_mib), free_mib(false, pools.ordinary_mib));
+        let mib = vm.mib().unsigned_abs();
+        // An agent that reports no pools does not say which kind its domains have.
+        let may_be_huge = vm.uuid.is_some()
+            && subject
+                .source
+                .is_some_and(|source| self.snapshot.hosts[source].report.memory_pools.is_none());
+        match vm.has_huge_pages {
+            // A hook of libvirt's may grow the pool, and QEMU does not start without its pages.
+            true if subject.is_destination_named || mib <= huge_mib => Ok(()),
+            true => Err(Unsuitable::NoHugePages { free_mib: huge_mib, mib }),
+            false if mib <= ordinary_mib || may_be_huge && mib <= huge_mib => Ok(()),
+            false => Err(Unsuitable::NoOrdinaryMemory { free_mib: ordinary_mib, mib }),
+        }
     }
 
     /// Checks that a VM's disks fit beside those that are reserved or on their way. One on its way

@@ -83,6 +83,30 @@ fn disks_that_are_on_their_way_take_up_a_hosts_space() {
 }
 
 #[test]
+fn huge_pages_are_counted_apart() {
+    for (has_huge_pages, hosts, kind) in [(false, "aab", "outside"), (true, "abb", "in")] {
+        let (intent, mut reports) = fleet(&[(9, &[2, 2, 2]), (9, &[1])]);
+        for vm in &mut reports[0].vms {
+            let (uuid, engine) = (vm.spec.name.clone(), Some(decant_api::MigrationEngine::Decant));
+            let settings = decant_api::DomainSettings { uuid, engine, why: None };
+            vm.spec = settings.into_spec(&vm.spec.name, 2).with_huge_pages(has_huge_pages);
+        }
+        for report in &mut reports {
+            report.vmms.push(decant_api::LIBVIRT.into());
+            report.memory_pools =
+                Some(decant_api::agent::MemoryPools { ordinary_mib: 4, huge_mib: 5 });
+        }
+        let mut simulator = at_rest((intent, reports));
+        let reason = simulator.drain_a().unwrap_err();
+        assert!(
+            reason.contains(&format!("1 MiB {kind} its pool of huge pages, not 2 MiB")),
+            "{reason}"
+        );
+        assert_eq!(simulator.hosts_of_vms("a"), hosts);
+    }
+}
+
+#[test]
 fn a_vm_leaves_its_pool_only_for_a_host_that_an_operator_names() {
     let pooled = |hosts: &[&str]| {
         let mut simulator = at_rest(fleet(&ONE_VM));

@@ -1,5 +1,6 @@
 //! A migration's downtime when its source could not measure it: the source's agent restarted during
-//! the handover, or heard late or never that the guest runs.
+//! the handover, or heard late or never that the guest runs. Only an upper bound is given then, since
+//! an estimate would rest on two hosts' clocks.
 
 use decant_api::{Migration, Milestone};
 
@@ -16,21 +17,6 @@ pub(super) fn is_late(measured_us: u64, most_us: u64) -> bool {
 pub(super) fn most_us(source: &Migration, destination: &Migration) -> Option<u64> {
     let until = |view, milestone| Some(at(view, milestone)? - at(view, Milestone::Started)?);
     u64::try_from(until(destination, Milestone::Resumed)? - until(source, Milestone::Paused)?).ok()
-}
-
-/// From the pause on the source to the resume on the destination, by the two hosts' timelines.
-///
-/// The hosts' clocks are taken to agree, unless that would put an effect before its cause: the
-/// destination starts before the source, and commits after it. Then it is [`most_us`], which is never
-/// too short.
-pub(super) fn estimate_us(source: &Migration, destination: &Migration) -> Option<u64> {
-    let gap = |milestone| Some(at(destination, milestone)? - at(source, milestone)?);
-    if gap(Milestone::Started).is_some_and(i128::is_positive)
-        || gap(Milestone::Committed).is_some_and(i128::is_negative)
-    {
-        return most_us(source, destination);
-    }
-    u64::try_from(at(destination, Milestone::Resumed)? - at(source, Milestone::Paused)?).ok()
 }
 
 fn at(view: &Migration, milestone: Milestone) -> Option<i128> {

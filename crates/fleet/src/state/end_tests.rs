@@ -372,14 +372,16 @@ fn the_report_gets_a_downtime_that_is_measured_after_the_end_was_told() {
         let view = |phase, marks| with_marks(going(&attempt, phase), marks);
         let downtimes =
             |script: &Script| Vec::from_iter(report(script).1.into_iter().map(|it| it.downtime_us));
-        let mut of_a = view(Phase::Handover, &[(Started, 100), (Paused, 300)]);
+        let mut of_a = view(Phase::PostcopyPaused, &[(Started, 100), (Paused, 300)]);
         let of_b = view(Phase::Completed, &[(Started, 10), (Resumed, 411)]);
         script.says("a", Some((Leaving, 2)), Some(of_a.clone()));
         script.says("b", Some((Running, 2)), Some(of_b));
-        assert_eq!((publish(&mut script).len(), downtimes(&script)), (1, vec![Some(111)]));
+        assert_eq!((publish(&mut script).len(), downtimes(&script)), (1, vec![Some(201)]));
+        assert_eq!(report(&script).0.totals.downtime_bounds, 1);
         (of_a.phase, of_a.stats.downtime_us) = (last_phase, Some(113));
         script.says("a", None, Some(of_a));
         assert_eq!((publish(&mut script).len(), downtimes(&script)), (0, vec![Some(113)]));
+        assert_eq!(report(&script).0.totals.downtime_bounds, 0);
         assert_eq!(downtimes(&script.with_a_new_controller()), [Some(113)]);
     }
 }

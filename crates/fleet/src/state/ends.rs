@@ -162,6 +162,7 @@ impl Fleet {
             uuid: self.uuid_of(end).map(String::from),
             started_ms: times.started_us.map_or(ended_ms, |us| us / 1000),
             ended_ms,
+            is_downtime_bound: migration.as_ref().is_some_and(|it| it.stats.is_downtime_bound),
             downtime_us: migration.and_then(|it| it.stats.downtime_us),
             previous_cursor,
             is_hearsay: self.is_hearsay(id),
@@ -187,21 +188,23 @@ impl Fleet {
         let (Some(outcome), Some(&cursor)) = (outcome, cursors.get(&(id, true))) else { return };
         let Some(times) = &outcome.summary else { return };
         let place = history.place_of(cursor);
-        let ToldEnd { started_ms, ended_ms, downtime_us, .. } = history.at(place).1;
+        let ToldEnd { started_ms, ended_ms, downtime_us, is_downtime_bound, .. } =
+            history.at(place).1;
         let figures = (
             times.started_us.map_or(started_ms, |us| us / 1000),
             times.ended_us.map_or(ended_ms, |us| us / 1000),
             outcome.downtime_us.or(downtime_us),
+            outcome.downtime_us.map_or(is_downtime_bound, |_| outcome.is_downtime_bound),
         );
-        if figures != (started_ms, ended_ms, downtime_us) {
+        if figures != (started_ms, ended_ms, downtime_us, is_downtime_bound) {
             let end = &mut history.at_mut(place).1;
-            (end.started_ms, end.ended_ms, end.downtime_us) = figures;
+            (end.started_ms, end.ended_ms, end.downtime_us, end.is_downtime_bound) = figures;
             self.changes.record(Change::ToldEnd(cursor, Some(end.clone())));
         }
     }
 
     fn drop_old_ends(&mut self) {
-        let last_outdated = self.rollout.as_ref().map_or(0, |it| it.start().cursor);
+        let last_outdated = self.rollout.as_ref().map_or(0, |it| it.start_of_night().cursor);
         let rebalance = self.rebalance.as_ref().filter(|it| it.ended_ms.is_none());
         let back_to = rebalance.and_then(|it| it.back_to.as_ref());
         let last_outdated = back_to.map_or(last_outdated, |it| it.cursor.min(last_outdated));

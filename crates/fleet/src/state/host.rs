@@ -224,6 +224,7 @@ impl HostRecord {
             || report.needs.is_some()
             || report.definitions.is_some()
             || report.watermark.busy != last.watermark.busy
+            || report.memory_pools != last.memory_pools
             || report.untidy != last.untidy
             || report.never_ran != last.never_ran
             || report.doubts != last.doubts

@@ -96,9 +96,12 @@ pub struct Outcome {
     /// `None` if the migration completed.
     #[serde(default, with = "decant_api::stored")]
     pub failure: Option<Failure>,
-    /// The downtime: the source's measurement, or an estimate until that is known.
+    /// The downtime: the source's measurement, or a bound until that is known.
     #[serde(rename = "pause_us", default, skip_serializing_if = "Option::is_none")]
     pub downtime_us: Option<u64>,
+    /// `downtime_us` was not measured, and is only an upper bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_downtime_bound: bool,
     /// Earlier releases did not store this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub summary: Option<Summary>,
@@ -143,6 +146,9 @@ pub struct ToldEnd {
     pub(super) started_ms: u64,
     pub(super) ended_ms: u64,
     pub(super) downtime_us: Option<u64>,
+    /// `downtime_us` was not measured, and is only an upper bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_downtime_bound: bool,
     /// The cursor of the end before this one, or 0. The oldest record thus tells what was dropped.
     pub(super) previous_cursor: u64,
     /// See [`Outcome::is_hearsay`].
@@ -253,6 +259,7 @@ impl MoveOrder {
             hosts: self.hosts.clone(),
             failure: Some(Failure { kind, vm_outcome, message: why.into() }),
             downtime_us: None,
+            is_downtime_bound: false,
             summary: Some(self.summary.clone()),
             is_hearsay: false,
             is_untold: true,
@@ -333,7 +340,8 @@ impl Outcome {
         let summary = summary.unwrap_or_default();
         let mut shown = summary.unstarted(id, hosts);
         summary.restore(&mut shown);
-        shown.stats.downtime_us = downtime_us;
+        (shown.stats.downtime_us, shown.stats.is_downtime_bound) =
+            (downtime_us, self.is_downtime_bound);
         (shown.stats.lacks_source_counts, shown.stats.lacks_destination_counts) = (true, true);
         Migration { phase: final_phase(failure.as_ref()), failure, ..shown }
     }
@@ -509,6 +517,15 @@ impl HostIntent {
             seen_off: BTreeSet::new(),
             turn: Turn::default(),
         }
+    }
+
+    /// Whether the host is cordoned, or a rollout has it out of service.
+    pub fn is_closed(&self) -> bool {
+        self.cordoned
+            || matches!(
+                self.rollout_step,
+                Some(RolloutStep::Draining | RolloutStep::Patching { .. })
+            )
     }
 
     /// Ends the host's part in the rollout, and cordons it.

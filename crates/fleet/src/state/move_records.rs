@@ -417,6 +417,7 @@ impl MoveRecords {
                 && record.has_left_its_source() == Some(false),
             failure,
             downtime_us: record.downtime_us(),
+            is_downtime_bound: record.is_downtime_bound(),
             summary: Some(Summary::of(&record.merged(&is_reachable))),
             is_hearsay: record.is_hearsay(),
             is_untold: true,

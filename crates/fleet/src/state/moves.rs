@@ -136,6 +136,7 @@ impl MoveRecord {
             stored.restore(&mut merged);
         }
         merged.stats.downtime_us = self.downtime_us();
+        merged.stats.is_downtime_bound = self.is_downtime_bound();
         let lacks_end = |view: &Option<Migration>| phase.is_over() && !has_ended(view);
         merged.stats.lacks_source_counts |= lacks_end(&self.source);
         merged.stats.lacks_destination_counts = lacks_end(&self.destination)
@@ -170,7 +171,10 @@ impl MoveRecord {
         if phases.contains(&Some(Phase::Completed)) {
             let unreported = self.ordering && phases.contains(&None);
             // The other host's next report is on its way, and brings the downtime.
-            let is_early = self.downtime_us().is_none() && (uncommitted || undecided || unreported);
+            let is_early = match self.downtime() {
+                None => uncommitted || undecided || unreported,
+                Some((_, is_bound)) => is_bound && uncommitted,
+            };
             return if is_early { (going, None) } else { ended(None) };
         }
         match self.failure() {
@@ -241,6 +245,7 @@ impl MoveRecord {
         let new = Outcome {
             summary,
             downtime_us: self.downtime_us(),
+            is_downtime_bound: self.is_downtime_bound(),
             is_hearsay: self.is_hearsay(),
             lacks_definition: self.lacks_definition(),
             ..old.clone()
@@ -289,19 +294,27 @@ impl MoveRecord {
     }
 
     /// The downtime: the source's measurement, unless there is none or it [is late](downtime::is_late).
+    /// Then it is an upper bound.
     pub fn downtime_us(&self) -> Option<u64> {
+        self.downtime().map(|(us, _)| us)
+    }
+
+    pub fn is_downtime_bound(&self) -> bool {
+        self.downtime().is_some_and(|(_, is_bound)| is_bound)
+    }
+
+    fn downtime(&self) -> Option<(u64, bool)> {
         let views = self.source.as_ref().zip(self.destination.as_ref());
-        let estimate = || views.and_then(|(from, to)| downtime::estimate_us(from, to));
-        let stored = self.settled.as_ref().and_then(|outcome| outcome.downtime_us);
+        let bound = views.and_then(|(from, to)| Some((downtime::most_us(from, to)?, true)));
+        let stored = (self.settled.as_ref())
+            .and_then(|outcome| Some((outcome.downtime_us?, outcome.is_downtime_bound)));
         let Some(measured) = self.source.as_ref().and_then(|view| view.stats.downtime_us) else {
-            return stored.or_else(estimate);
+            return stored.or(bound);
         };
         // Once the destination has forgotten the move, only the store knows better.
-        let most = views.map_or(stored, |(from, to)| downtime::most_us(from, to));
-        match most.filter(|&most| downtime::is_late(measured, most)) {
-            Some(most) => estimate().or(Some(most)),
-            None => Some(measured),
-        }
+        let most = if views.is_some() { bound } else { stored };
+        most.filter(|&(most_us, _)| downtime::is_late(measured, most_us))
+            .or(Some((measured, false)))
     }
 
     /// Whether the source says that the guest has yet to be paused.

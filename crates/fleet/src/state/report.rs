@@ -155,9 +155,9 @@ impl MoveList {
     /// The moves at these places in the list.
     pub fn page(&self, places: Range<usize>) -> impl Iterator<Item = PastMove> {
         self.places[places].iter().map(|&place| {
-            let ToldEnd { summary, started_ms, ended_ms, downtime_us, .. } =
+            let ToldEnd { summary, started_ms, ended_ms, downtime_us, is_downtime_bound, .. } =
                 self.history.at(place).1.clone();
-            PastMove { summary, started_ms, ended_ms, downtime_us }
+            PastMove { summary, started_ms, ended_ms, downtime_us, is_downtime_bound }
         })
     }
 
@@ -165,11 +165,12 @@ impl MoveList {
     pub fn totals(&self) -> MoveTotals {
         let (mut totals, mut downtimes) = (MoveTotals::default(), Vec::new());
         for &place in &self.places {
-            let ToldEnd { summary, downtime_us, .. } = &self.history.at(place).1;
+            let ToldEnd { summary, downtime_us, is_downtime_bound, .. } = &self.history.at(place).1;
             match summary.failure.as_ref().map(|it| it.vm_outcome) {
                 None => {
                     totals.completed += 1;
                     totals.by_libvirt += usize::from(summary.engine == MigrationEngine::Libvirt);
+                    totals.downtime_bounds += usize::from(*is_downtime_bound);
                     downtimes.extend(*downtime_us);
                 }
                 Some(VmOutcome::Stayed) if summary.phase == Phase::Cancelled => {

@@ -9,7 +9,7 @@ use decant_api::{Parameters, VmSpec};
 use super::compute_host::{KEEPS_NO_PARAMETERS, is_novas};
 use super::intent::set_or_remove;
 use super::names::is_alive;
-use super::validation::check_parameters;
+use super::validation::{check_names, check_parameters};
 use super::{Change, Error, Fleet};
 
 /// Kubernetes's limits on the name of a label with its prefix, and on a value.
@@ -56,7 +56,13 @@ impl Fleet {
             let old = rules.parameters.map_or_else(|| self.own_parameters(vm, &rules), Ok)?;
             rules.parameters = Some(changes.over(old));
         }
+        self.import_vm_rules(rules)
+    }
 
+    /// Replaces all the rules of a VM, which need not be listed: its host may be yet to be added.
+    pub fn import_vm_rules(&mut self, rules: VmRules) -> Result<VmRules, Error> {
+        check_names([&rules.vm].into_iter().chain(&rules.uuid))
+            .map_err(|error| Error::Invalid(error.to_string()))?;
         check_labels(&rules.host_selector)?;
         let mut groups = rules.anti_affinity_group.iter();
         groups.try_for_each(|it| check_word("an anti-affinity group", it, MAX_VALUE_BYTES))?;

@@ -102,6 +102,7 @@ impl Script {
             boot_id: "first".into(),
             watermark: Watermark::default(),
             capacity_mib: 10,
+            memory_pools: None,
             stream_port: 1,
             highest_epoch: 0,
             features: vec![decant_api::stream::STREAM_FEATURE.into()],

@@ -195,21 +195,31 @@ fn a_move_is_not_completed_before_its_downtime_is_known() {
 }
 
 #[test]
-fn a_downtime_that_the_source_did_not_measure_comes_from_the_timelines() {
-    // A clock that is an hour off never makes it shorter than it was.
-    for (skew_ms, expected_ms) in [(0, 30), (3_600_000, 40), (-3_600_000, 40)] {
+fn an_unmeasured_downtime_is_a_bound() {
+    // The pause took 30 ms. No clock makes it shorter, by however much or little it is off.
+    for skew_ms in [0, -5, 3_600_000, -3_600_000] {
         let (mut script, attempt) = Script::draining();
         let [source, destination] = unmeasured(&attempt, skew_ms);
         script.says("a", Some((VmState::Leaving, 2)), source);
         script.says("b", Some((Running, 2)), destination);
-        assert_eq!(downtime_ms(&script, &attempt), Some(expected_ms));
+        assert_eq!(downtime_ms(&script, &attempt), Some(40));
+        assert!(script.fleet.migration(attempt.id).unwrap().stats.is_downtime_bound);
+        assert!(
+            script
+                .with_a_new_controller()
+                .fleet
+                .migration(attempt.id)
+                .unwrap()
+                .stats
+                .is_downtime_bound
+        );
     }
 }
 
 #[test]
 fn a_cut_that_keeps_the_source_from_hearing_of_the_resume_is_no_downtime() {
     for (measured_ms, skew_ms, expected_ms) in
-        [(42_000, 0, 30), (42_000, 3_600_000, 40), (900, 0, 900)]
+        [(42_000, 0, 40), (42_000, 3_600_000, 40), (900, 0, 900)]
     {
         let (mut script, attempt) = Script::draining();
         let [source, destination] = unmeasured(&attempt, skew_ms);

@@ -226,7 +226,9 @@ fn validate_migration(view: &mut Migration, reporter: &String) -> Result<(), Rep
     Ok(())
 }
 
-fn check_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Result<(), ReportError> {
+pub(super) fn check_names<'a>(
+    names: impl IntoIterator<Item = &'a String>,
+) -> Result<(), ReportError> {
     let is_bad = |name: &String| name.len() > MAX_NAME_BYTES || name.contains(char::is_control);
     if names.into_iter().any(is_bad) { Err(ReportError::BadName) } else { Ok(()) }
 }

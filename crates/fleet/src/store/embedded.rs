@@ -27,6 +27,10 @@ impl Embedded {
         Ok(Self(Arc::new(database)))
     }
 
+    pub fn open_existing(path: &Path) -> Result<Self, Error> {
+        Ok(Self(Arc::new(Database::open(path)?)))
+    }
+
     pub fn load(&self) -> Result<Vec<Entry>, Error> {
         let table = self.0.begin_read()?.open_table(RECORDS)?;
         let entries = table.iter()?.map(|entry| {

@@ -135,6 +135,11 @@ impl Store {
         Ok(Self(Backend::Embedded(Embedded::open(path)?)))
     }
 
+    /// What a file holds, without taking the lead. No controller may be using it.
+    pub fn read_file(path: &Path) -> Result<Intent, Error> {
+        Ok(decode(Embedded::open_existing(path)?.load()?)?.intent)
+    }
+
     /// Connects when first used.
     pub fn etcd(config: &EtcdConfig) -> Result<Self, Error> {
         Self::etcd_on(config, SideRuntime::default())

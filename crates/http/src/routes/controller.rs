@@ -196,6 +196,10 @@ routes! {
         fn set_vm_rules(name: &str; takes SetVmRules) gives VmRules;
     /// List the rules of every VM that has any
     VM_RULES = GET "/v2/rules" as OPERATOR_READ, fn vm_rules() lists VmRules;
+    /// Replace all the rules of one VM, which need not be listed
+    /// It takes an entry of the list of rules, as from another store.
+    IMPORT_VM_RULES = POST "/v2/rules" as OPERATOR_COMMAND,
+        fn import_vm_rules(; takes VmRules) gives VmRules;
     /// Resolve a held copy
     RESOLVE_VM = POST "/v2/vms/{name}/resolve" as OPERATOR_COMMAND,
         fn resolve_vm(name: &str; takes ResolveVm) gives_nothing;

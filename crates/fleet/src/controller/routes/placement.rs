@@ -15,6 +15,7 @@ pub(super) fn router() -> Router<CurrentLeader> {
         .on(route::LABEL_HOST, label_host)
         .on(route::SET_VM_RULES, set_vm_rules)
         .on(route::VM_RULES, vm_rules)
+        .on(route::IMPORT_VM_RULES, import_vm_rules)
         .on(route::CONSOLIDATE, consolidate)
         .on(route::PLAN_CONSOLIDATION, plan_consolidation)
         .on(route::REBALANCE, rebalance)
@@ -37,6 +38,11 @@ async fn set_vm_rules(
     Json(request): Json<SetVmRules>,
 ) -> Reply<VmRules> {
     let rules = leader.update(|fleet| fleet.set_vm_rules(&name, request))?;
+    leader.saved().await.map(|()| Json(rules))
+}
+
+async fn import_vm_rules(Leading(leader): Leading, Json(rules): Json<VmRules>) -> Reply<VmRules> {
+    let rules = leader.update(|fleet| fleet.import_vm_rules(rules))?;
     leader.saved().await.map(|()| Json(rules))
 }
 
