@@ -88,6 +88,16 @@ fn silence_fails_a_patched_host() {
 }
 
 #[test]
+fn removing_a_silent_host_hides_no_relapse() {
+    let mut script = half_patched();
+    script.fleet.handle_unreachable("b", "no route");
+    script.fleet.remove_host("b").unwrap();
+    let rollout = script.fleet.rollout().unwrap();
+    assert!(matches!(rollout.state, State::Paused { .. }), "{:?}", rollout.state);
+    assert!(rollout.skipped[0].blocked_by.as_ref().unwrap().ends_with("1 (guest)"));
+}
+
+#[test]
 fn a_doubt_holds_the_rollout() {
     let mut script = half_patched();
     script.add("c");

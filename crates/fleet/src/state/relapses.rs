@@ -81,9 +81,7 @@ impl Fleet {
         }
         // A leader that hears no host cannot blame any.
         let earlier = if self.is_isolated() { BTreeMap::new() } else { last.doubts };
-        let silent = self.hosts.iter().filter(|(name, host)| {
-            !host.reachable && host.is_patched() && !self.is_off_duty(name, host)
-        });
+        let silent = self.hosts.iter().filter(|(name, host)| self.is_in_doubt(name, host));
         let (doubts, overdue): (BTreeMap<_, _>, _) = silent
             .map(|(name, _)| (name.clone(), earlier.get(name).copied().unwrap_or(now_ms)))
             .partition(|(_, since_ms)| now_ms < since_ms + SILENCE_TIMEOUT_MS);
@@ -95,6 +93,13 @@ impl Fleet {
             doubts,
             turns_over_ms: last.turns_over_ms,
         };
+    }
+
+    /// An operator who removes a silent host says that it is dead, which settles the doubt.
+    pub(super) fn fail_if_removed_in_doubt(&mut self, name: &str) {
+        if self.is_rolling() && self.is_in_doubt(name, &self.hosts[name]) {
+            self.fail_relapsed(name, "it fell silent after its patch");
+        }
     }
 
     /// Whether the patch may be killing hosts. The rollout then takes no host out, hands none over, and
@@ -150,6 +155,10 @@ impl Fleet {
             intent.had_vms_since_handover = true;
             intent.turn.vms_at_failure = vms.into_iter().collect();
         });
+    }
+
+    fn is_in_doubt(&self, name: &str, host: &HostRecord) -> bool {
+        !host.reachable && host.is_patched() && !self.is_off_duty(name, host)
     }
 
     /// Whether an operator has drained the host, and so may do with it as they like.

@@ -193,6 +193,7 @@ impl Fleet {
         }
         // The cut that ends a hook's `ssh` makes its host silent too. Added again, it would be open.
         self.check_no_hook(name)?;
+        self.fail_if_removed_in_doubt(name);
         self.drop_from_rollout(name);
         self.unheard.remove(name);
         self.needs_step = true;

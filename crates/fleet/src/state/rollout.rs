@@ -175,7 +175,11 @@ impl Fleet {
         let why_unpatched = match &self.hosts[name].intent.rollout_step {
             Some(RolloutStep::Patched) => None,
             Some(RolloutStep::Failed { reason }) => {
-                Some(format!("it was removed, once it had failed: {reason}"))
+                // The host's record goes, so only this can name its VMs.
+                let vms = &self.hosts[name].intent.turn.vms_at_failure;
+                let vms =
+                    if vms.is_empty() { String::new() } else { format!(" ({})", vms.join(", ")) };
+                Some(format!("it was removed, once it had failed: {reason}{vms}"))
             }
             _ => Some("it was removed before its patch".into()),
         };
