@@ -557,6 +557,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [ST7](bug-st7-copy-never-flushed.md). A copy into a given place was never flushed.
 - [ST8](bug-st8-defined-network-disk.md). A network disk that only the definition named was not proven.
 - [ST9](bug-st9-drained-host-serves-disk.md). A drained host still served a guest's disk.
+- [SRE1](bug-sre1-bad-kernel-kills-the-fleet.md). A kernel that crashed under guests killed the fleet.
+- [SRE3](bug-sre3-retry-forgets-the-night.md). A retry made `rebalance back` forget the night.
+- [SRE4](bug-sre4-etcd-drops-the-rules.md). Going over to etcd dropped every rule.
+- [SRE6](bug-sre6-suspend-pages.md). An owner's suspend paged the operator.
+- [FR4](bug-fr4-huge-pool-counts-as-room.md). The pool of huge pages counted as room.
 - [ST10](bug-st10-snapshots-left-by-the-proxy.md). The proxy left internal snapshots behind.
 - [ST11](bug-st11-server-hangs-in-stream.md). A server that hung during QEMU's stream froze the guest.
 - [ST12](bug-st12-held-after-a-power-cut.md). After a destination's power cut, a stale copy stayed held.

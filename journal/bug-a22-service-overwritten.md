@@ -11,4 +11,4 @@
 **No fix is possible while decant writes the service.** Take two runs that differ only in another's write just before decant's arrives. decant's write replaces the status and the reason, and its answer has only the new ones.
 So every read through that API, before or after, gives decant the same in both runs, though only one has a change to put back.
 
-**Test.** `known_issue_a22_…` in `fleet/tests/openstack/main.rs` runs a controller against a mock of Nova, and is expected to fail.
+**Test.** `a_service_that_both_disable_at_once_is_disabled` in `fleet/tests/openstack/main.rs` runs a controller against a mock of Nova. This is a limit: the service ends up disabled, with decant's reason.

@@ -18,10 +18,11 @@ A host reports whether it can fall back, and which domains the engine cannot bri
 
 *Cost:* two new fields in the report, which older peers ignore. *Test:* `a_domain_goes_by_libvirt_or_stays_if_its_destination_refuses_the_engine`, and `promised-in-vain.sh block-job`, `device` and `destination`.
 
-**Still open.** What a destination learns only from Prepare is no part of a dry run: see [W9](bug-w9-nested-guests.md). `libvirt/refused-in-prepare.sh` shows it, with a hook of the operator's that refuses.
+**A limit.** What a destination learns only from Prepare is no part of a dry run: see [W9](bug-w9-nested-guests.md). `libvirt/refused-in-prepare.sh` shows it, with a hook of the operator's that refuses.
 A dry run now also tries the definition, and looks for an old managed save image (`definition-refused-ahead.sh dry-run`). It still calls no Prepare, which relabels the disks, takes the RAM and runs hooks that act.
 Two ways were run by hand. A Prepare that was cancelled at once told the operator's hook `migrate`, `prepare`, `start`, `started`, `stopped` and `release`, for a guest that ran on elsewhere. A hook that switches its network or storage would cut it off.
 A paused QEMU under another name started, though the hook refused the domain itself, so that promises in vain too.
+A hook is any program, so only running it tells its answer, and a dry run that ran it would not be dry. A dry run therefore says what it has not tried, and that script demands it.
 
 **Second reader.** `slow-prepare.sh engine` fails on 1d217ea. Both open parts were reproduced, and marked as expected to fail.
 

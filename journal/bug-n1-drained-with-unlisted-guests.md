@@ -13,7 +13,7 @@ The drain is blocked with their names, and the doctor fails. `ignored_guests` le
 
 **Test.** `a_host_with_a_domain_that_its_agent_does_not_list_is_not_idle` in the agent, `strangers::tests`, and `checks/findings/newcomer/offline.sh n1`. `n1-drained-with-domains.sh` first showed it.
 
-**Still open.** An emulator that decant does not know cannot be told from any other process (`libvirt/unseen-guest.sh emulator`, `known_issue_n1_…`).
+**A limit.** An emulator that decant does not know cannot be told from any other process (`libvirt/unseen-guest.sh emulator`).
 
 **Second reader.** Only read the wider search, for false alarms. libvirt's probe has no machine, and the scripts' hosts each have a network namespace. Found none.
 The tests of other network namespaces and of emulated guests each fail without their part of that search.
@@ -29,3 +29,6 @@ Counting the kernel's KVM guests, by the module's references, was weighed. It ne
 
 The agent now also knows Bochs and User-Mode Linux by name, and VirtualBox, VMware and Microsoft's hypervisor by what their VMMs have open. None of those was run; the tests have a made-up `/proc`.
 Any other emulator is a process like any other. To block a drain for each big or busy process was weighed: it would block every host with a storage daemon, and miss a small idle guest.
+
+No design can find it. Without a hypervisor's device, a guest is only what some program computes, and the same calls and memory could be any other work.
+Blocking for every process that was not there at enrolment gives the question back to the operator, and blocks most hosts. So a drain says what it cannot see.

@@ -17,4 +17,5 @@ A server at another port was still not seen. Now each port counts on which qemu-
 
 **Test.** `checks/findings/libvirt/network-disk-drain.sh`, `network-disk-gaps.sh serves` and `served-at-any-port.sh known`.
 
-**Still open** for any other server at an unusual port, the kernel's own included: `served-at-any-port.sh unknown`. Its connection looks like that of ssh or of a monitor, and to count those would block every drain.
+**A limit** for any other server at an unusual port, the kernel's own included: `served-at-any-port.sh unknown`. Its connection looks like that of ssh or of a monitor, and to count those would block every drain.
+Under TLS not even its bytes would tell, so no design can. A drain says what it cannot see, and that script demands it.
