@@ -9,7 +9,7 @@ boot db1 a; boot db2 b; boot licence a
         decant host add b "${IP[b]}:7401" --rack r1 && decant host label b disk=ssd && decant host cordon c
 } >/dev/null || broken "the rules"
 decant store export >"$W/old.json" || bug "the store cannot be exported"
-stop c1; start_etcd; controller
+stop c1; start_etcd --pre-vote; controller c1
 cp "$W/old.json" "$W/fleet.json"
 if [ "$1" = after ]; then
     add a
@@ -22,5 +22,5 @@ must "[ \$(decant vm list | grep -c running) = 3 ]"
 must decant host confirm
 decant store export | diff "$W/old.json" - || bug "the new store differs"
 show decant host drain a
-[ $? = 3 ] && [ "$(runs_on licence) $(runs_on db1)" = "a a" ] || bug "the rules do not bind"
+[ "$? $(runs_on licence) $(runs_on db1)" = "3 a a" ] || bug "the rules do not bind"
 fine "the rules are carried, and bind"
