@@ -55,6 +55,8 @@ What escapes is a program that ignores the locks, writes through a mapping or by
 
 **A wrong guess.** We took it that a waiting QEMU locks its backing files, since `qemu-img commit` was refused in precopy. By QEMU's source it forbids nothing on an inactive image, and only the export of a copy makes one active. So the locks pass to the keeper process that holds a source's claims, which lets go once QEMU's own show, and outlives the agent.
 
+**A second look is not quite the first.** By then the destination's QEMU has the images open. So the source does not have QEMU store its bitmaps again, and does not ask an NBD server for a greeting: `qemu-nbd --shared 2` is full by then. We missed the latter, and a test of the lab's found it.
+
 The source takes no lock of its own. That would outlast a QEMU that a tenant has stopped, and refuse that tenant's `qemu-img commit` for a move that is already doomed.
 
 **Test.** `checks/findings/files/changed-in-setup.py`, and the unit tests of `premises.rs` and `hashed.rs`.

@@ -44,7 +44,8 @@ impl Libvirt {
         let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
         let (libvirt, plan, (_, destination_xml, definition)) = (&mut libvirt, &plan, order);
         let defined = definition.disks(libvirt, domain).map_err(text)?;
-        let (marks, mut marked) = self.mark(libvirt, domain, (plan, Some(carrier)), None)?;
+        let (marks, mut marked) =
+            self.mark(libvirt, domain, (plan, Some(carrier)), Purpose::Move, None)?;
         let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
         let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;

@@ -88,7 +88,8 @@ impl Libvirt {
         let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
         plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
-        let (marks, mut marked) = self.mark(&mut libvirt, domain, (&plan, carrier), hashed)?;
+        let (marks, mut marked) =
+            self.mark(&mut libvirt, domain, (&plan, carrier), purpose, hashed)?;
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
         let originals = find_originals(self, domain, (&marks, &marked), Chooser::Decant);
@@ -112,6 +113,7 @@ impl Libvirt {
         libvirt: &mut Connection,
         domain: &Domain,
         (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
+        purpose: Purpose,
         hashed: Option<Vec<Hashed>>,
     ) -> Result<(Marks, Vec<Marked>), String> {
         check_not_swapped(libvirt, domain)?;
@@ -162,7 +164,7 @@ impl Libvirt {
             })?;
         }
         let copied = Vec::from_iter(plan.copied());
-        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied)? {
+        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied, purpose)? {
             marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
         }
         for disk in &plan.network.defined {

@@ -20,6 +20,7 @@ use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
 use crate::disks::error::DiskError;
+use crate::disks::marking::Purpose;
 use crate::disks::text;
 use crate::{Found, Libvirt, find_qemu};
 
@@ -159,6 +160,7 @@ impl Libvirt {
         libvirt: &mut Connection,
         (domain, pid): (&Domain, i32),
         copied: &[&str],
+        purpose: Purpose,
     ) -> Result<Vec<Image>, String> {
         let (disks, mut found) = (libvirt.disks(domain, false).map_err(text)?, Vec::new());
         for disk in &disks {
@@ -168,7 +170,9 @@ impl Libvirt {
                 |it: &NetworkImage| is_copied && (it.is_top || !disk.local_servers.is_empty());
             self.check_unprovable(disk, is_copied, is_left)?;
             for image in provable(disk).filter(|it| !is_left(it)) {
-                let attached = Attached::new(self, image);
+                // The destination's QEMU may have taken the server's last place by now.
+                let is_full = purpose == Purpose::Recheck && image.location.protocol == "nbd";
+                let attached = Attached { is_full, ..Attached::new(self, image) };
                 found.push((disk, image, attached.answering(pid)?, attached));
             }
         }
