@@ -142,3 +142,25 @@ A second reader went through the tests that changed between 97772a54 and ee6b7d3
 - `passed-on-host-lost.py` waits 120 s, not 60, and reboots its host at once. Its case `dark` leaves the host off.
 
 The lab's hosts now avoid the trigger of L21, whose own cases remain. The other tests keep their assertions.
+
+## The changes after 4f8810de
+
+A second reader went through each changed, replaced or deleted script and test of the lab. Of the Rust unit tests, only the authors' notes were read.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `host/upgrade-soak.sh` | Its later rounds began with the new controller. | Weaker, and restored: each round has a fresh store and the old controller. |
+| `newcomer/offline.sh bad-flag` | It still looked for the words of a flag that was gone. | It could not pass, and was mended. |
+| `refused-in-prepare.sh`, `unseen-guest.sh emulator`, `served-at-any-port.sh unknown` | They left `open`, and pass if the command says what it has not tried or seen. | Weaker, with their promises: L16, N1 and ST9 are now limits. Every dry run or drain prints that sentence, so they show no detection. |
+| `snapshot-before-perform.sh` | Its snapshot came after all checks, and now comes before the first Begin. | Weaker by itself. `files/changed-in-setup.py` and the files soak strike after the proof. |
+| `fallback-in-the-clear.sh` | The case in which the stream was readable went with its setting. | Slightly weaker: nothing shows that the listener would know a stream in the clear. It must still hear large packets. |
+| Every script of `findings`, in `make test` | Its daemons have one core. | Weaker for races between the engine's threads, since that has one worker. The lab's tests have at least two cores, and the soaks are not pinned. |
+| Some 120 scripts | They run without `trust_peers`. | As strict. Of those that pass on a refusal, most match its cause. Seven cases of `other-disk.sh` and `mount-changes.sh` match only "its disks cannot go there": they were run, and each was refused for its own cause. |
+| `stale-variables.sh`, `snapshot-before-definition.sh lost`, `late-poll.py` | They kill the destination's QEMU, in place of `virsh destroy`. | As strict. The files soak destroys it, and then tries to start the source's copy. |
+| `held-copy.py`, `refusing-cut.py`, `whole-copy-stuck.py`, `soak-lost.py` | A call in doubt waits. | As strict: it must not end before the destination or an operator has spoken, and must end truly then. |
+| Sixteen scripts with holds, and six that froze a libvirtd to keep a moment open | A hold or a relay orders the fault. | As strict. No assertion changed. |
+| `untested-destination.sh`, `destination-adds.sh` | The stream can no longer be turned off. | As strict: the engine must not carry the guest, and the reason must show. |
+| The tests of passed-on calls, of copies to the network, of `fallback_migrate_uri`, and of peers of 0.2.0 | Deleted, or turned to QEMU's stream or to a refusal. | They went with their code. |
+| `proxy/soak.py`, `killed-in-prepare.sh`, `slow-link-after-a-fast-move.py drain` | An accepted abort binds, L20's test is back, and the drain must end. | Stricter. |
+
+The files soak's own corrections are in [its entry](files-soak.md#tenants-events). Their author is this reader, so nobody else has read them.
