@@ -21,6 +21,7 @@ use crate::disks::network::source::check_not_own;
 use crate::disks::open_images::check_not_swapped;
 use crate::disks::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
 use crate::disks::premises::{Premises, Subject};
+pub use crate::disks::purpose::Purpose;
 use crate::disks::qcow2::Header;
 use crate::disks::qemu_img::Alone;
 use crate::disks::real_paths::read_header;
@@ -30,17 +31,6 @@ use crate::{Libvirt, find_qemu};
 
 /// As long as the engine waits for a disk.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Why a domain's disks are marked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// A move follows.
-    Move,
-    /// The destination has prepared, and has the images open. The move's job is held.
-    Recheck,
-    /// Nothing follows, so nothing is recorded or locked for good.
-    DryRun,
-}
 
 /// An image of this host's, and what the destination must find for it.
 #[derive(Debug)]

@@ -36,6 +36,7 @@ mod peer_writes;
 pub(crate) mod plan;
 pub(crate) mod premises;
 pub(crate) mod proven_files;
+mod purpose;
 pub(crate) mod qcow2;
 pub(crate) mod qemu_img;
 pub(crate) mod real_paths;

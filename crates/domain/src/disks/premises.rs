@@ -15,8 +15,8 @@ use decant_vmm::Process;
 use decant_vmm::disks::Hashed;
 
 use crate::disks::left_behind::Original;
-use crate::disks::marking::Purpose;
 use crate::disks::plan::DiskPlan;
+use crate::disks::purpose::Purpose;
 use crate::disks::text;
 use crate::{Libvirt, find_qemu};
 

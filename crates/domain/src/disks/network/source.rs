@@ -20,7 +20,7 @@ use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
 use crate::disks::error::DiskError;
-use crate::disks::marking::Purpose;
+use crate::disks::purpose::Purpose;
 use crate::disks::text;
 use crate::{Found, Libvirt, find_qemu};
 
