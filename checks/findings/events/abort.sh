@@ -1,8 +1,9 @@
 #!/bin/bash
 # abort.sh STEP [proxy] [by-stream]: `virsh domjobabort` at the source's own libvirtd. If that succeeds, the guest must stay.
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 . checks/findings/events/lib.sh
 STEP=$1 BY=$2
-set_up; hold_at "$STEP"
+set_up "" ""; hold_at "$STEP"
 v a domjobabort web || fail "libvirt refuses the abort"
 finish_move
 await 20 runs a web && advances a web && [ -z "$(state b web)" ] || bug "virsh domjobabort exits with 0, and the guest moves; $(where)"

@@ -15,13 +15,14 @@ order() {
 is_in() { [[ $(state "$1" web) = $2* ]]; }
 where() { echo "a: '$(state a web)', b: '$(state b web)', boots: $(said boot); $(tail -n 1 "$W/outcome")"; }
 
+declare -A RELAY; export RELAY
 # set_up DEVICES MORE: with $BY=proxy, the proxy orders the move. Each agent reaches libvirtd by a relay.
 set_up() {
     local h
     for h in a b; do
         TABLE="socket = '$W/$h.sock'"$'\n'$([ "$BY" != proxy ] || echo "$PROXY") host $h
         touch "$W/$h.steps"
-        python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & disown
+        python3 "$LIB/relay.py" "$W/$h.sock" "$W/$h/run/libvirt/libvirt-sock" steps "$W/$h.steps" & RELAY[$h]=$!; disown
     done
     FILL=48 boot a web "$(disk "${IMAGE:-/srv/vms/web.qcow2}")$1" "$2"
     [ "$BY" = proxy ] || { fleet a b; await 30 listed web || fail "web is not listed"; }
@@ -37,19 +38,20 @@ hold_at_call() {
     echo "$2: touch $W/held; while [ -e $W/held ]; do sleep 0.02; done" >"$W/$1.steps"
     start_move; await 90 test -e "$W/held" || fail "the move makes no call $2: $(cat "$W/outcome")"
 }
-# hold_at STEP: starts the move, and returns in that step. At 3 Mbit/s a precopy or a postcopy lasts two minutes.
+# hold_at STEP: starts the move, and returns in that step. At 3 Mbit/s a precopy lasts two minutes.
 hold_at() {
     case $1 in
     setup) hold_at_call b 303 ;;
     precopy) throttle a 3mbit; start_move; await 90 is_sending || fail "no precopy" ;;
     pause) hold_at_call a 34 ;;
     postcopy)
-        throttle a "${RATE:-3mbit}"; start_move; to_postcopy web
+        hold_postcopy web; start_move; to_held_postcopy web
         await 30 eval "v b domjobinfo web | grep -q Unbounded" || fail "b holds no job" ;;
-    after) start_move; wait $MOVE; runs b web || fail "the move: $(cat "$W/outcome")" ;;
+    after) start_move; wait "$MOVE"; runs b web || fail "the move: $(cat "$W/outcome")" ;;
     *) fail "no step $1" ;;
     esac
 }
 # Lets a move that is held at a call go on.
 let_go() { rm -f "$W/held"; }
-finish_move() { let_go; throttle a 1gbit; wait $MOVE; }
+let_pages_go() { rm -f "$DECANT_HOLDS"/web.{Precopy,Postcopy}; throttle a 1gbit; }
+finish_move() { let_go; let_pages_go; wait "$MOVE"; }

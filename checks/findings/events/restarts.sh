@@ -4,6 +4,7 @@
 #   poweroff  it powers off, and has <on_poweroff>restart
 #   panic     it panics, and has <on_crash>restart
 # libvirt must restart it once, and call it running. It must then move, and a `virsh shutdown` must still end it.
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 . checks/findings/events/lib.sh
 EVENT=$1 STEP=$2 BY=$3
 case $EVENT in poweroff) more="<on_poweroff>restart</on_poweroff>" ;; panic) more="<on_crash>restart</on_crash>" ;; esac

@@ -4,6 +4,7 @@
 #   crash     it panics, and has <on_crash>destroy
 #   watchdog  it hangs, and its watchdog's action is to pause
 #   shutdown  it powers off, after a `virsh reboot` and then a `virsh shutdown` before the move
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 . checks/findings/events/lib.sh
 EVENT=$1 STEP=$2
 [ "$EVENT" != preserve ] || more="<on_crash>preserve</on_crash>"

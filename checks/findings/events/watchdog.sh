@@ -1,8 +1,9 @@
 #!/bin/bash
 # watchdog.sh MODEL CASE: a guest feeds a watchdog of 6 s, whose action is to power it off. It is moved by postcopy.
 #   cut, a-agent, b-agent  for 9 s the link is cut, or that agent is down. The guest must run on, and get the action when it hangs later.
-#   hung                   the guest hangs in postcopy, and its watchdog expires there. It must get the action all the same.
+#   hung                   the guest waits for 2 s, hangs in postcopy, and its watchdog expires there. It must get the action all the same.
 #   hung-early             the same, for a guest that hangs just before its pause, and so waits for no page.
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 . checks/findings/events/lib.sh
 MODEL=$1 CASE=$2
 case $MODEL in
@@ -11,17 +12,16 @@ itco) letter=t ;;
 i6300esb) letter=e address="<address type='pci' bus='0' slot='16'/>" ;;
 esac
 set_up "<watchdog model='$MODEL' action='poweroff'>$address</watchdog>"
-order a $letter armed
+order a "$letter" armed
 if [ "$CASE" = hung-early ]; then
-    hold_at precopy; order a h hang; await 20 decant migration postcopy web || fail "no postcopy"
-    await 10 runs b web || fail "it does not arrive in time; $(where)"
+    hold_postcopy web; start_move; held web Precopy; order a h hang; to_held_postcopy web
 else
     hold_at postcopy
 fi
 case $CASE in
 cut) ip link set to-b nomaster; sleep 9; ip link set to-b master lan ;;
 ?-agent) end "${AGENT[${CASE::1}]}"; sleep 9; start_agent "${CASE::1}" ;;
-hung) order b h hang; sleep 9 ;;
+hung) ip link set to-b nomaster; sleep 2; ip link set to-b master lan; order b h hang; sleep 9 ;;
 hung-early) sleep 9 ;;
 esac
 finish_move

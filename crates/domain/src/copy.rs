@@ -171,7 +171,9 @@ impl DomainCopy {
 
     /// Whether the guest has powered itself off, or someone has destroyed it.
     pub fn has_shut_down(&self) -> bool {
-        self.shutdown.has_seen(&self.libvirt, &self.domain, self.is_alive())
+        // The engine finds a QEMU's memory gone before the process is.
+        let is_alive = self.process.as_ref().is_some_and(|process| !process.is_ending());
+        self.shutdown.has_seen(&self.libvirt, &self.domain, is_alive)
     }
 
     /// Also waits for QEMU's files to close, so that the other host finds the disks unlocked.

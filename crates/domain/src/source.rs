@@ -625,6 +625,10 @@ impl Vmm for Departure {
         self.copy.has_shut_down() || self.is_left_to_libvirt() && !self.copy.is_alive()
     }
 
+    fn awaits_its_manager(&self) -> Result<bool, Error> {
+        self.ask_whether_stopped()
+    }
+
     fn was_destroyed(&self) -> bool {
         self.copy.was_destroyed()
     }

@@ -122,6 +122,12 @@ impl From<Error> for Cause {
             Error::Vmm(decant_vmm::Error::Exited) | Error::Memory(decant_memory::Error::Exited) => {
                 Self::GuestExited
             }
+            // A userfaultfd says this once its process has no memory left.
+            Error::Memory(decant_memory::Error::System { cause, .. })
+                if cause.raw_os_error() == Some(rustix::io::Errno::SRCH.raw_os_error()) =>
+            {
+                Self::GuestExited
+            }
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
             Error::NotConverging { .. }
@@ -136,6 +142,13 @@ impl From<Error> for Cause {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_that_is_gone_is_an_exit() {
+        let (action, cause) = ("protect pages", rustix::io::Errno::SRCH.into());
+        let error = Error::Memory(decant_memory::Error::System { action, cause });
+        assert_eq!(Cause::from(error), Cause::GuestExited);
+    }
 
     #[test]
     fn a_downtime_that_just_misses_its_goal_is_not_rounded_down_to_it() {

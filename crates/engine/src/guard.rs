@@ -10,7 +10,8 @@
 //! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
 //!    no request behind.
 //!
-//! On a kernel whose write faults wait for the agent, it also stands in for that (`stand_in.rs`).
+//! On a kernel whose write faults wait for the agent, it also stands in for that (`stand_in.rs`). And it
+//! ends a silent agent's job in libvirt, if the guest panics or reboots in precopy.
 
 use std::ffi::OsString;
 use std::io::{self, ErrorKind, Read, Write};
@@ -20,6 +21,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use decant_core::recovery::Absence;
@@ -40,7 +42,10 @@ const MISSED_HEARTBEATS: u32 = 20;
 /// The guard answers the guest's write faults after this many, since that does the move no harm.
 const MISSED_FOR_WRITES: u32 = 2;
 
-#[derive(Serialize, Deserialize)]
+/// How often a silent agent's guest is asked whether it has stopped itself.
+const EVENT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Orders {
     /// See [`Process::identity`].
     agent: String,
@@ -135,7 +140,14 @@ pub fn run(find_domain: FindDomain) -> io::Result<()> {
     heartbeats.set_read_timeout(Some(HEARTBEAT_INTERVAL))?;
     let (mut missed, mut is_done, mut logged) = (0_u32, false, None);
     let mut write_faults = None;
+    let is_silent = Arc::new(AtomicBool::new(false));
+    let (watched, watch_orders) = (is_silent.clone(), orders.clone());
+    // A libvirtd that hangs must not hold up the rest.
+    if let Whereabouts::Domain { .. } = orders.whereabouts {
+        _ = decant_threads::spawn("events", move || watch_orders.watch(&watched, find_domain));
+    }
     loop {
+        is_silent.store(missed >= MISSED_HEARTBEATS, Ordering::Relaxed);
         if missed < MISSED_FOR_WRITES {
             write_faults = None;
         } else if write_faults.is_none() {
@@ -167,6 +179,29 @@ pub fn run(find_domain: FindDomain) -> io::Result<()> {
 }
 
 impl Orders {
+    fn watch(&self, is_silent: &AtomicBool, find_domain: FindDomain) {
+        loop {
+            std::thread::sleep(EVENT_INTERVAL);
+            if is_silent.load(Ordering::Relaxed)
+                && let Err(error) = self.give_way(find_domain)
+            {
+                tracing::debug!(%error, "cannot tell whether the guest has stopped itself");
+            }
+        }
+    }
+
+    /// No pause passes for a guest that has stopped itself, or without the job. So this needs no marker.
+    fn give_way(&self, find_domain: FindDomain) -> io::Result<()> {
+        let ask = || self.whereabouts.reach(&self.ram, find_domain)?.awaits_its_manager();
+        if marker::is_in_precopy(&self.ram, self.epoch)
+            && ask().map_err(io::Error::other)?
+            && let Some(agent) = Process::with_identity(&self.agent)?
+        {
+            self.whereabouts.disconnect(&agent)?;
+        }
+        Ok(())
+    }
+
     /// A silent agent relays nothing, and the guest may be waiting for the copies of its disks. Their end
     /// can only fail the move, so this needs no marker. Says whether it has ended any.
     fn abandon_mirror(&self, find_domain: FindDomain) -> io::Result<bool> {

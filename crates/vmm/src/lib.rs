@@ -195,6 +195,12 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// For a process that has not begun the move: asks whether the guest has stopped itself, so that the
+    /// VMM's manager needs the move [to let go](Whereabouts::disconnect).
+    fn awaits_its_manager(&self) -> Result<bool, Error> {
+        Ok(false)
+    }
+
     /// Why the adapter has ended the process, if it has. It never blocks.
     fn why_ended(&self) -> Option<String> {
         None

@@ -155,6 +155,12 @@ impl Process {
         !self.killed.load(Ordering::Relaxed) && !self.exits_within(Duration::ZERO)
     }
 
+    /// Whether the process has exited, or is so far on its way that it has no memory left.
+    pub fn is_ending(&self) -> bool {
+        let program = std::fs::read_link(format!("/proc/{}/exe", self.pid()));
+        program.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) || !self.is_alive()
+    }
+
     /// Sends `SIGKILL`, and returns once none of the process's threads can run again. Its memory
     /// may take much longer to unmap.
     pub fn kill(&self) {

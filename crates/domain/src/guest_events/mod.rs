@@ -20,7 +20,8 @@ pub mod stop;
 pub mod watch;
 pub mod watchdog;
 
-use decant_libvirt::{Domain, QemuEvent};
+use decant_libvirt::{Connection, Domain, Error, QemuEvent};
+use serde_json::json;
 
 use crate::read_status;
 
@@ -39,7 +40,11 @@ pub enum RunState {
 }
 
 impl RunState {
-    /// From `query-status`.
+    fn query(connection: &mut Connection, domain: &Domain) -> Result<Self, Error> {
+        let status = connection.qmp(domain, "query-status", json!({}))?;
+        Ok(Self::of_status(status["status"].as_str().unwrap_or_default()))
+    }
+
     fn of_status(status: &str) -> Self {
         match status {
             "running" | "paused" | "suspended" | "prelaunch" | "io-error" | "debug"
@@ -74,6 +79,11 @@ pub enum AtPowerOff {
 }
 
 impl AtPowerOff {
+    fn read(domain: &Domain) -> Result<Self, Error> {
+        let status = read_status(domain).map_err(|error| Error::Monitor(error.to_string()))?;
+        Ok(Self::of_status(&status))
+    }
+
     /// From libvirtd's status file, which ends with the domain's XML.
     fn of_status(status: &str) -> Self {
         let (own, xml) = status.split_once("<domain ").unwrap_or((status, ""));
@@ -89,7 +99,14 @@ impl AtPowerOff {
 
 /// Whether libvirt would need the domain's job at the guest's power-off.
 pub fn restarts_at_power_off(domain: &Domain) -> bool {
-    read_status(domain).is_ok_and(|status| AtPowerOff::of_status(&status) != AtPowerOff::End)
+    AtPowerOff::read(domain).is_ok_and(|action| action != AtPowerOff::End)
+}
+
+/// The verdict on QEMU's status alone, for a process that has no [watch](watch::Watch).
+pub fn ask(connection: &mut Connection, domain: &Domain) -> Result<Verdict, Error> {
+    let (run_state, at_power_off) =
+        (RunState::query(connection, domain)?, AtPowerOff::read(domain)?);
+    Ok(decide(Seen { run_state, at_power_off, is_aborted: false }))
 }
 
 /// All that the decision rests on.
@@ -148,8 +165,6 @@ pub fn decide(Seen { run_state, at_power_off, is_aborted }: Seen) -> Verdict {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::Verdict::{CarryReboot, GiveWay, GoOn};
     use super::*;
 

@@ -14,7 +14,7 @@ use serde_json::json;
 
 use super::log::Log;
 use super::{AtPowerOff, Reason, RunState, Seen, Verdict, decide};
-use crate::{Libvirt, read_status, suspension};
+use crate::{Libvirt, suspension};
 
 const INTERVAL: Duration = Duration::from_millis(20);
 
@@ -125,7 +125,7 @@ impl Watch {
         let mut witness = self.witness.lock();
         witness.connection.catch_up(&self.domain)?;
         self.update(&mut witness)?;
-        let at_power_off = self.at_power_off()?;
+        let at_power_off = AtPowerOff::read(&self.domain)?;
         Ok(self.reason().map_or_else(|| self.judge(&witness, at_power_off), Verdict::GiveWay))
     }
 
@@ -166,7 +166,7 @@ impl Watch {
         }
         witness.ask_if_stale(&self.domain)?;
         if witness.run_state != RunState::Sound || witness.is_aborted {
-            self.judge(witness, self.at_power_off()?);
+            self.judge(witness, AtPowerOff::read(&self.domain)?);
         }
         Ok(())
     }
@@ -184,12 +184,6 @@ impl Watch {
             }
         }
         verdict
-    }
-
-    fn at_power_off(&self) -> Result<AtPowerOff, Error> {
-        let status =
-            read_status(&self.domain).map_err(|error| Error::Monitor(error.to_string()))?;
-        Ok(AtPowerOff::of_status(&status))
     }
 }
 
@@ -212,8 +206,7 @@ impl Witness {
 
     fn ask_if_stale(&mut self, domain: &Domain) -> Result<(), Error> {
         if self.is_stale && self.run_state == RunState::Sound {
-            let status = self.connection.qmp(domain, "query-status", json!({}))?;
-            self.run_state = RunState::of_status(status["status"].as_str().unwrap_or_default());
+            self.run_state = RunState::query(&mut self.connection, domain)?;
             // A QEMU that is exiting logs a cancel too, but answers no more.
             (self.is_aborted, self.is_stale) = (self.has_logged_cancel, false);
         }

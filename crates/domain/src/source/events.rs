@@ -3,7 +3,7 @@
 use decant_vmm::{Error, Interruption};
 
 use super::Departure;
-use crate::guest_events::{Reason, Verdict, stop};
+use crate::guest_events::{self, Reason, Verdict, stop};
 use crate::job::Job;
 
 impl Departure {
@@ -27,6 +27,10 @@ impl Departure {
     /// The same, with all that has happened before this call.
     pub(super) fn has_stopped_itself(&self) -> bool {
         self.watch.as_ref().is_some_and(|watch| watch.has_stopped_itself())
+    }
+
+    pub(super) fn ask_whether_stopped(&self) -> Result<bool, Error> {
+        Ok(matches!(self.copy.ask("be asked", guest_events::ask)?, Verdict::GiveWay(_)))
     }
 
     /// The last look, at a guest that is paused and so can have no more events. Says whether its state
