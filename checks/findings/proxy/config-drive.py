@@ -15,7 +15,7 @@ def test():
     a.define(mib=32, disk_more=WAY_DISK)
     a.virsh("attach-disk web /var/disk vdb --config --subdriver raw"), a.virsh("attach-disk web /var/disk.config vdc --config --subdriver raw --mode readonly")
     a.virsh("start web")
-    order = f"migrate --live --p2p --copy-storage-all --migrate-disks vdb web qemu+tcp://b/system"
+    order = "migrate --live --p2p --copy-storage-all --migrate-disks vdb web qemu+tcp://b/system"
     b.sh("echo data | dd of=/var/disk.config bs=1k seek=1023 conv=notrunc")
     if "has other contents" not in a.virsh(order, proxied=True, check=False):
         return ["a file that held data has become its config drive"]
@@ -42,7 +42,7 @@ def test_volume():
         a.virsh(f"attach-disk web /var/nova/{drive} {drive} --config --subdriver raw --mode readonly")
     a.virsh("start web")
     wait(lambda: any(it["state"] == "running" for it in a.report()["vms"]), 30, "the agent")
-    if said := a.virsh(f"migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False):
+    if said := a.virsh("migrate --live --p2p web qemu+tcp://b/system", proxied=True, check=False):
         return [f"a server with config drives cannot move: {said}"]
     return ["a config drive is blank"] * (a.sh("sha256sum /var/nova/*") != b.sh("sha256sum /var/nova/*"))
 

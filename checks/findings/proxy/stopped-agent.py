@@ -8,7 +8,6 @@ import threading
 from rig import Host, main, wait
 
 
-
 def test():
     a, _, said = Host("a"), Host("b"), []
     a.boot_guest(mib=64, disk_more="<shareable/>")

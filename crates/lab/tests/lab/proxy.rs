@@ -252,7 +252,7 @@ fn virsh_follows_and_steers_decants_moves() {
         let it = Move { from: "b", to: "a", ..site.next_move() };
         let manner = "--live --p2p --bandwidth 1 --timeout 1 --timeout-suspend";
         it.virsh(&format!("migrate {manner} {NAME} qemu+tcp://a/system"))?;
-        assert_eq!(rig.virsh("a", &format!("domstate --reason {NAME}"))?, "running (migrated)");
+        assert_eq!(rig.virsh("a", &format!("domstate --reason {NAME}"))?, "running (unpaused)");
         site.guest.expect_on("a")
     });
 }

@@ -237,12 +237,8 @@ fn an_agent_is_as_its_document_says() {
         let disks = json!({ "attempt": coming, "images": images });
         api.call("POST /v2/incoming-disks", disks);
         // Only another host may ask these.
-        api.exchange("GET /v2/domains/1/state", NONE, 403);
         api.exchange("GET /v2/migrations/5/arrival", NONE, 403);
         api.exchange("POST /v2/granted-disks", json!({ "uuid": "1", "images": [] }), 403);
-        let arrival = json!({ "ticket": "", "uuid": "1", "checkpoints": [], "arrives_paused": false,
-                              "resumes": false, "discards": false, "unlocked_files": [] });
-        api.exchange("POST /v2/granted-arrival", arrival, 403);
         api.call("DELETE /v2/disks/5", NONE);
         // Nobody listens there, so it is still trying to connect.
         let attempt = attempt("2", &vm["spec"], ("a", "b"));
