@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, PauseReason, State};
 use parking_lot::Mutex;
-use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
 use crate::disks::activation;
@@ -180,14 +179,6 @@ impl DomainCopy {
     pub fn kill(&self) {
         if let Some(process) = &self.process {
             process.kill();
-            process.exits_within(CLEANUP_TIMEOUT);
-        }
-    }
-
-    /// Gives QEMU a moment to close its images, as libvirt does before it kills one.
-    pub fn ask_to_exit(&self) {
-        if let Some(process) = &self.process {
-            _ = pidfd_send_signal(process, Signal::TERM);
             process.exits_within(CLEANUP_TIMEOUT);
         }
     }

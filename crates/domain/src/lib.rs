@@ -22,6 +22,7 @@ mod guest_events;
 mod interfaces;
 mod job;
 mod leases;
+mod machine;
 mod metadata;
 mod offer;
 mod qemu_conf;

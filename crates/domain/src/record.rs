@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::definition::Stamp;
 use crate::disks::owners::DiskOwner;
 use crate::disks::proven_files::ProvenFiles;
+use crate::machine::Ledger;
 use decant_vmm::Region;
 
 const ATTRIBUTE: &str = "trusted.decant.domain";
@@ -102,6 +103,18 @@ pub enum Pause {
 }
 
 impl Record {
+    /// A destination's, as its machine sees it.
+    pub(crate) fn ledger(&self) -> Ledger {
+        Ledger {
+            has_finish_begun: self.log_at_finish.is_some(),
+            may_have_run: self.side == Side::Destination { may_have_run: true },
+            has_resumed: self.has_resumed,
+            stays_paused: self.stays_paused,
+            is_sealed: self.is_sealed,
+            is_settled: self.is_settled,
+        }
+    }
+
     pub fn load(file: &Path) -> io::Result<Option<Self>> {
         let mut json = vec![0; MAX_BYTES];
         match getxattr(file, ATTRIBUTE, &mut json) {

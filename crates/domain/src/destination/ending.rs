@@ -5,23 +5,15 @@
 //! as proven.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use decant_libvirt::Domain;
 use decant_libvirt::files::LOG_DIRECTORY;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Ending {
-    /// libvirt has given up the incoming migration, so Finish never took effect.
-    Aborted,
-    /// The whole guest is in a file.
-    Saved,
-    /// The whole guest is on another host.
-    Migrated,
-    /// It was destroyed, has crashed, or nothing tells.
-    Other,
-}
+use crate::machine::Ending;
+
+const STARTING: &str = ": starting up ";
 
 /// Where the log ends now.
 pub(super) fn log_offset(domain: &Domain) -> u64 {
@@ -30,14 +22,25 @@ pub(super) fn log_offset(domain: &Domain) -> u64 {
 
 /// The first ending that was logged after `offset`.
 pub(super) fn since(domain: &Domain, offset: u64) -> Ending {
-    let log = File::open(log_of(domain));
-    let log = log.and_then(|mut it| it.seek(SeekFrom::Start(offset)).map(|_| it));
-    log.map_or(Ending::Other, |it| first_in(BufReader::new(it)))
+    log_from(domain, offset).map_or(Ending::Other, first_in)
+}
+
+/// Whether libvirt has begun to start a QEMU for the domain after `offset`.
+pub(super) fn has_start(domain: &Domain, offset: u64) -> bool {
+    log_from(domain, offset).is_ok_and(|log| lines_of(log).any(|line| line.contains(STARTING)))
+}
+
+fn log_from(domain: &Domain, offset: u64) -> io::Result<BufReader<File>> {
+    let mut log = File::open(log_of(domain))?;
+    log.seek(SeekFrom::Start(offset)).map(|_| BufReader::new(log))
+}
+
+fn lines_of(log: impl BufRead) -> impl Iterator<Item = String> {
+    log.split(b'\n').map_while(Result::ok).map(|line| String::from_utf8_lossy(&line).into_owned())
 }
 
 fn first_in(log: impl BufRead) -> Ending {
-    let lines = log.split(b'\n').map_while(Result::ok);
-    let mut lines = lines.map(|it| String::from_utf8_lossy(&it).into_owned());
+    let mut lines = lines_of(log);
     let ending = lines.find_map(|line| {
         Some(match line.split_once(": shutting down, reason=")?.1 {
             "failed" | "daemon" => Ending::Aborted,
@@ -47,7 +50,7 @@ fn first_in(log: impl BufRead) -> Ending {
         })
     });
     // Someone may have started the domain since, from the definition that Finish wrote before it failed.
-    let is_last = !lines.any(|it| it.contains(": starting up "));
+    let is_last = !lines.any(|line| line.contains(STARTING));
     let ending = ending.unwrap_or(Ending::Other);
     if ending != Ending::Aborted || is_last { ending } else { Ending::Other }
 }

@@ -2,19 +2,16 @@
 //!
 //! Until Finish, libvirt destroys the waiting QEMU if the agent or libvirtd dies. That must not cost
 //! the VM, even after the commit. So Finish leaves the guest paused, and a QEMU that ends before the
-//! resume may be proven to have [never run](Vmm::never_ran) it: see [`handover`].
+//! resume may be proven to have [never run](Vmm::never_ran) it: [the machine](crate::machine::destination) decides that.
 //!
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
 pub(crate) mod admission;
 mod define;
 mod ending;
-mod evidence;
 pub(crate) mod fleeting;
-mod handover;
-#[cfg(test)]
-mod model;
 mod prepare;
+mod runner;
 mod seal;
 
 use std::io;
@@ -24,29 +21,28 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Connection, Domain, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, Flash, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
 use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
 use self::define::Definer;
-use self::ending::Ending;
 use crate::carrier::flash;
 use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
 use crate::carrier::sockets::Sockets;
 use crate::copy::DomainCopy;
-use crate::definition::{self, Stamp};
 use crate::disks::arriving::ArrivingDisks;
 use crate::disks::network::destination::while_probing;
 use crate::disks::network::samples::samples_in;
 use crate::disks::proven_files::ProvenFiles;
-use crate::disks::unwritten_variables;
 use crate::guest_events::arrival;
+use crate::machine::destination::Goal;
+use crate::machine::{Ending, Ledger};
 use crate::metadata::Belongings;
-use crate::record::{Record, Side};
-use crate::workarounds::{taps, tpm_placeholder};
-use crate::{End, Libvirt, Mover, doubt, start_blocker, suspension};
+use crate::record::Record;
+use crate::workarounds::taps;
+use crate::{End, Libvirt, Mover, suspension};
 
 /// How long a paused guest waits for a sign of life from libvirtd, before it stays on its source.
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -62,6 +58,9 @@ pub struct Arrival {
     /// Held until the move is concluded, and lost if the agent restarts.
     disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
+    /// Held while the machine decides, and while an entry that it has decided on is recorded.
+    deciding: Mutex<()>,
+    /// When QEMU first refused to resume the guest.
     refused_since: OnceLock<Instant>,
     /// Why decant would not resume the guest here, and when. A check can be slow, so its answer stands
     /// while the source asks for the guest.
@@ -103,7 +102,7 @@ impl Arrival {
         let this =
             Self::start(DomainCopy::open(libvirt, file, record)?, Belongings::load(file)?, None)?;
         this.has_all_events.store(false, Ordering::Relaxed);
-        this.settle_use()?;
+        this.attempt(Goal::Recover)?;
         Ok(this)
     }
 
@@ -126,6 +125,7 @@ impl Arrival {
             waiting: None.into(),
             disks: None.into(),
             protection,
+            deciding: Mutex::default(),
             refused_since: OnceLock::new(),
             failed_check: None.into(),
             why_given_back: OnceLock::new(),
@@ -145,19 +145,13 @@ impl Arrival {
         matches!(self.ending(), Some(Ending::Saved | Ending::Migrated))
     }
 
-    fn restore_checkpoints(&self, connection: &mut Connection) -> Result<Option<String>, Error> {
-        let checkpoints = &self.definer.belongings.checkpoints;
-        definition::give_checkpoints(connection, &self.copy.domain, checkpoints)
+    fn ledger(&self) -> Ledger {
+        self.copy.record().ledger()
     }
 
-    fn may_have_run(&self) -> bool {
-        self.copy.side() == Side::Destination { may_have_run: true }
-    }
-
-    fn set_may_have_run(&self, may_have_run: bool) -> Result<(), Error> {
-        let stamp_to_replace = may_have_run.then(|| Stamp::of(&self.copy.domain)).transpose()?;
-        let side = Side::Destination { may_have_run };
-        self.copy.change(|record| Record { side, stamp_to_replace, ..record })
+    fn flash(&self) -> Result<Vec<Flash>, decant_libvirt::Error> {
+        let xml = self.definer.belongings.prepared_xml.as_deref().map(DomainXml::parse);
+        Ok(xml.transpose()?.map(|xml| xml.writable_flash()).unwrap_or_default())
     }
 }
 
@@ -257,49 +251,27 @@ impl Vmm for Arrival {
     }
 
     fn resume(&self) -> Result<(), Error> {
-        self.take_over()
+        self.attempt(Goal::Resume).map(drop)
     }
 
-    /// Autostart comes only now, or a reboot in postcopy could boot a second copy.
     fn define(&self) -> Result<Option<String>, Error> {
-        let mut connection = self.copy.connect("be defined")?;
-        self.allow_starts();
-        // Whoever has moved it on may have taken no definition along, so the source keeps its own.
-        if self.ending() == Some(Ending::Migrated) {
-            self.definer.withdraw(&mut connection)?;
-            return Ok(Some(
-                "someone migrated it on from the destination before it had its autostart and \
-                 checkpoints there"
-                    .into(),
-            ));
-        }
-        let end_job = || Protection::end(&self.protection, &self.copy);
-        let refusal = self.definer.keep(&mut connection, end_job)?;
-        // A blocker that came back at a power cut would bar the domain's autostart.
-        _ = doubt::sync(&self.copy.domain);
-        end_job()?;
-        if refusal.is_none() {
-            self.copy.set_autostart(true)?;
-        }
-        let refusal = refusal.or(self.restore_checkpoints(&mut connection)?);
-        self.copy.change(|record| Record { is_settled: true, ..record })?;
-        Ok(refusal)
+        self.attempt(Goal::Define)
     }
 
     fn has_run(&self) -> Result<bool, Error> {
-        Ok(self.may_have_run())
+        Ok(self.ledger().may_have_run)
     }
 
     fn never_ran(&self) -> bool {
-        !self.copy.is_alive() && !self.may_have_run() && self.ending().is_none()
+        self.ledger().never_ran(self.copy.is_alive())
     }
 
     fn is_untraced(&self) -> bool {
-        !self.may_have_run() && self.ending().is_some()
+        self.ledger().is_untraced(self.copy.is_alive())
     }
 
     fn has_shut_down(&self) -> bool {
-        self.may_have_run() && (self.was_taken_whole() || self.copy.has_shut_down())
+        self.ledger().may_have_run && (self.was_taken_whole() || self.copy.has_shut_down())
     }
 
     fn was_destroyed(&self) -> bool {
@@ -327,23 +299,9 @@ impl Vmm for Arrival {
     }
 
     fn kill(&self) {
-        let domain = &self.copy.domain;
-        // The source's guest may share its TPM's state.
-        if !self.may_have_run() && self.copy.is_alive() && tpm_placeholder::is_recorded(domain) {
-            let connection = self.copy.libvirt.connect().map_err(Into::into);
-            let kept =
-                connection.and_then(|mut it| tpm_placeholder::prepare(&mut it, domain, Vec::new()));
-            if let Err(error) = kept {
-                tracing::warn!(vm = domain.name, %error, "cannot protect its TPM's state");
-            }
+        if let Err(error) = self.attempt(Goal::Kill) {
+            tracing::warn!(vm = self.copy.domain.name, %error, "cannot clear up after its QEMU yet");
         }
-        self.copy.kill();
-        if self.is_untraced()
-            && let Err(error) = self.withdraw_unused()
-        {
-            tracing::warn!(vm = domain.name, %error, "cannot clear up after its QEMU yet");
-        }
-        self.is_loading.store(false, Ordering::Relaxed);
     }
 
     fn is_alive(&self) -> bool {
@@ -353,56 +311,10 @@ impl Vmm for Arrival {
 
 impl Mover for Arrival {
     fn knows_its_end(&self) -> bool {
-        !self.may_have_run() || self.was_taken_whole()
+        !self.ledger().may_have_run || self.was_taken_whole()
     }
 
     fn conclude(&self, end: End) -> Result<(), Error> {
-        if end != End::Runs {
-            self.kill();
-            Protection::end(&self.protection, &self.copy)?;
-            self.waiting.lock().take();
-            self.copy.await_cleanup()?;
-        }
-        let may_be_newest = self.may_have_run() || self.is_untraced();
-        if end == End::Runs {
-            self.allow_starts();
-        }
-        if let Some(proven) = self.copy.record().proven {
-            proven.conclude(&self.copy.libvirt, end == End::Runs || may_be_newest);
-        }
-        let disks = self.disks.lock().take();
-        drop(disks);
-        let mut connection = self.copy.connect("be handed back")?;
-        match (end, self.copy.record().is_settled) {
-            (_, true) => {}
-            _ if self.ending() == Some(Ending::Migrated) => {
-                self.definer.withdraw(&mut connection)?
-            }
-            // The handover's own record was lost.
-            (End::Runs, false) => drop(self.define()?),
-            // The VM is lost or in doubt. Its newest disks and variables may be here, so it stays defined.
-            _ if may_be_newest => {
-                self.definer.keep(&mut connection, || Ok(()))?;
-                self.restore_checkpoints(&mut connection)?;
-            }
-            _ => {
-                self.definer.withdraw(&mut connection)?;
-                unwritten_variables::forget(self.copy.domain.uuid);
-                doubt::forget(&self.copy.domain);
-            }
-        }
-        unwritten_variables::settle(&mut connection, &self.copy.domain)
-            .map_err(|error| Error::failed("be kept from starting", error))?;
-        start_blocker::lower(&self.copy.domain);
-        start_blocker::clear_flag(&mut connection, &self.copy.domain);
-        self.definer.release();
-        if end == End::Runs && self.copy.is_alive() {
-            // QEMU did that at the load, but the guest may have been resumed much later.
-            self.copy.announce(&mut connection);
-            tpm_placeholder::finish_arrived(&mut connection, &self.copy.domain);
-        } else {
-            tpm_placeholder::finish(&mut connection, &self.copy.domain);
-        }
-        Ok(())
+        self.attempt(Goal::Conclude(end)).map(drop)
     }
 }

@@ -4,9 +4,9 @@
 //! cookie. Any resume uses that up. Only sanlock reads it, so under the other managers it can be any word.
 //! It is in libvirtd's status file, and so outlives libvirtd too.
 
-use decant_libvirt::{Domain, Error, with_lock_state};
+use decant_libvirt::{Error, with_lock_state};
 
-use crate::{Libvirt, read_status};
+use crate::Libvirt;
 
 const WORD: &str = "decant-never-resumed";
 
@@ -28,7 +28,7 @@ pub(super) fn apply<T>(
     Ok((prepare(cookie.into())?, false))
 }
 
-/// `None` once libvirt has ended the domain. A resume that is under way does not show yet.
-pub(super) fn is_intact(domain: &Domain) -> Option<bool> {
-    Some(read_status(domain).ok()?.contains(&format!("<lockstate>{WORD}</lockstate>")))
+/// Whether libvirtd's status file has the seal. A resume that is under way does not show yet.
+pub(super) fn is_in(status: &str) -> bool {
+    status.contains(&format!("<lockstate>{WORD}</lockstate>"))
 }
