@@ -86,6 +86,8 @@ deleted-shown)
     fine "a's stale copy does not run" ;;
 deleted*)
     struck; await 60 runs b web || fail "it does not run on b"
+    # b has not seen the guest run, so its start blocker bars an undefine. Root can remove that.
+    rm -r "$W/b/var/lib/libvirt/qemu/save/web.save"
     case $CASE in deleted-deaf | deleted-crashed)
         # libvirtd answers before it has reconnected to its domains, and logs no crash of one that dies until then.
         end "${LIBVIRTD[b]}"; start_libvirtd b; await 60 v b qemu-monitor-command web --hmp 'info status' || fail "libvirtd does not reconnect"
