@@ -6,4 +6,4 @@
 
 **Fix.** A start counts too, even one that is still under way.
 
-**Test.** `libvirt/restarted-before-the-resume.sh`, and `destination/model.rs`.
+**Test.** `libvirt/restarted-before-the-resume.sh`, and `machine/simulator`.

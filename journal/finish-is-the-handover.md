@@ -40,4 +40,4 @@ sanlock has a state of its own, so no seal. There a new agent resumes a paused g
 **Cost.** Finish parses the definition, in the pause. A guest whose destination's libvirtd dies just after Finish waits for it. A guest that arrives paused keeps the seal until it is resumed,
 and until then `virsh migrate` to a host with another lock manager is refused.
 
-**Tests.** `destination/model.rs` checks the proof against every order of deaths and commands. Each bug's file names its own.
+**Tests.** [The simulator](one-ledger-one-machine.md) checks the proof against deaths and commands in any order. Each bug's file names its own.

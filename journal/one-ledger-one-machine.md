@@ -16,9 +16,13 @@ The source, the agent's recovery and the set-up have not joined, and the records
 | Sequential code over a trait, in place of a function? | It is shorter. | No: the simulator could not stop between a decision and its call, or run a kill beside a resume, without threads. |
 | Exhaustive, or by seeds? | The old model visited every state of seven fields. | Seeds. With two attempts side by side, late calls and a faulty record there are too many states. The test fails if any step is never reached. |
 
-The pause has the same calls as in 4f8810de, counted from the agent's trace and `strace`:
+The machine adds no call and no sync to the pause. These are the destination's, from the source's Suspend to its own Resume, by the agent's trace and `strace`:
 
-COUNTS
+| | 4f8810de | now | the difference |
+| --- | --- | --- | --- |
+| Calls to libvirt | 9 | 11 | DS1's question, which is answered during the load, and the command that holds a watchdog back |
+| Syncs, with a shared disk | 0 | 0 | |
+| Syncs, with a copied disk | 3 | 3 | |
 
 ## What the simulator found
 
