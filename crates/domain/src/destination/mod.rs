@@ -6,6 +6,7 @@
 //!
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
+mod added_disks;
 pub(crate) mod admission;
 mod define;
 mod ending;

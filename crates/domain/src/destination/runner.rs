@@ -14,7 +14,7 @@ use parking_lot::MutexGuard;
 use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
-use super::{Arrival, Carrier, Waiting, ending, fleeting, seal};
+use super::{Arrival, Carrier, Waiting, added_disks, ending, fleeting, seal};
 use crate::carrier::flash;
 use crate::carrier::protection::Protection;
 use crate::definition::{self, Stamp};
@@ -358,10 +358,18 @@ impl Runner<'_> {
             qemu.refresh_disk_sizes(connection, domain)?;
         }
         let pid = copy.process()?.pid();
-        if let Some(proven) = copy.record().proven {
+        if let Some(mut proven) = copy.record().proven {
             let started =
                 helper.filter(JoinHandle::is_finished).and_then(|thread| thread.join().ok());
-            proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)?;
+            // Only a refusal is worth the calls that tell what a tenant has added.
+            if let Err(refusal) = proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)
+            {
+                let prepared = arrival.definer.belongings.prepared_xml.as_deref();
+                let added =
+                    prepared.and_then(|xml| added_disks::since(xml, connection, domain).ok());
+                proven.others.extend(added.filter(|files| !files.is_empty()).ok_or(refusal)?);
+                proven.before_resume(Storage::spawn()?, pid)?;
+            }
             proven.check_nodes(connection, domain, pid)?;
         }
         if copy.stays_paused() {
