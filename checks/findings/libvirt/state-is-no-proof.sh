@@ -9,7 +9,7 @@ boot a web "$(disk /srv/vms/web.qcow2)"
 fleet a b; await 60 listed web || fail "web is not listed"
 await 30 decant vm migrate web --to b --no-wait || fail "no move"
 await 90 phase failed || { decant migration list; bug "the move does not fail"; }
-await 30 runs a web && advances a web || { decant migration list; bug "the guest is lost, though it never ran on b"; }
+{ await 30 runs a web && advances a web; } || { decant migration list; bug "the guest is lost, though it never ran on b"; }
 grep -q 'giving the VM back' "$W/b-agent.log" || fail "the move failed before its commit"
 ! grep -qs tick "$W/b/var/log/libvirt/qemu/web.console" || bug "it ran on both"
 fine "it stayed"

@@ -27,7 +27,7 @@ await 30 eval "state b web | grep -q '^shut off'" || fail "b's QEMU stays"
 is_blocked "while its agent is down"
 
 start_agent b
-await 60 eval "[ ! -L '$W/b/etc/libvirt/qemu/web.xml' ] && grep -q Held '$W/a-agent.log'" || fail "the move is not in doubt"
+{ await 60 eval "[ ! -L '$W/b/etc/libvirt/qemu/web.xml' ] && grep -q Held '$W/a-agent.log'"; } || fail "the move is not in doubt"
 is_blocked "in doubt"
 # b comes back with another MAC address.
 power_off b; power_on b; ip neigh flush all; on a ip neigh flush all
@@ -45,7 +45,7 @@ else
 fi
 
 if [ "$verdict" != resume ]; then
-    await 30 v b start web && runs b web || bug "b does not start the only copy"
+    { await 30 v b start web && runs b web; } || bug "b does not start the only copy"
     fine "b started it only after the verdict"
 fi
 advances a web || bug "it does not run on a"

@@ -1,4 +1,4 @@
-# A snapshot before the resume was undone
+# SO8. A snapshot before the resume was undone
 
 **Found by** [the soak of a domain's files](files-soak.md). 4f8810de has it too.
 
