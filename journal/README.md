@@ -130,6 +130,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A rebalance counts what it has done](counting-a-rebalance.md).
 - [A soak of a domain's files](files-soak.md).
 - [Finish is the handover](finish-is-the-handover.md).
+- [One ledger and one machine](one-ledger-one-machine.md) for a domain's move: the destination's, what its simulator found, and the steps that remain.
 - [Forty seeds of the history's check](forty-seeds.md).
 - [The checks from outside at aff92364](record-at-aff92364.md).
 - [No postcopy in a call that is passed on](no-postcopy-when-passed-on.md).
@@ -548,6 +549,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SO5](bug-so5-passed-on-keeps-its-definition.md). A passed-on call with `--undefinesource` can leave the source's definition.
 - [SO6](bug-so6-failed-copy-hangs.md). A passed-on copy can hang in the pause when the destination's QEMU dies.
 - [SO7](bug-so7-resumed-source-leaves-a-copy.md). A destination could start its older copy after the source's was resumed.
+- [SO8](bug-so8-snapshot-before-the-resume.md). A snapshot before the resume was undone.
 - [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
 - [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
 - [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
