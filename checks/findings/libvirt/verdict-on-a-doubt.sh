@@ -32,7 +32,7 @@ is_blocked "in doubt"
 # b comes back with another MAC address.
 power_off b; power_on b; ip neigh flush all; on a ip neigh flush all
 is_blocked "after a reboot"
-[ "$way" = proxy ] && [ "$verdict" != alone ] || start_agent b
+if [ "$way" = controller ] || [ "$verdict" = alone ]; then start_agent b; fi
 
 if [ "$verdict" = alone ]; then
     power_off a
