@@ -8,27 +8,22 @@
 //! A note is synced whenever the definition that it guards can outlast a power cut.
 //! See `journal/bug-so7-resumed-source-leaves-a-copy.md`.
 
+use std::io;
 use std::net::IpAddr;
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use decant_api::MigrationId;
 use decant_api::agent::IncomingDomain;
-use decant_libvirt::{Domain, DomainXml, State, Uuid};
+use decant_libvirt::{Domain, DomainXml, State};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::Stamp;
 use crate::destination::fleeting::is_claimed;
 use crate::disks::guest_state::files_of;
-use crate::disks::own_files::sync_directory;
 use crate::disks::{aside_definition, left_behind, state_copies};
-use crate::start_blocker::{self, MANAGED_SAVE_DIR, managed_save_of};
+use crate::start_blocker::{self, forget_note, managed_save_of, note_of, sync};
 use crate::{ArrivingDisks, Libvirt, with_room};
-
-/// A link whose target is the [`Doubt`], so that it is made whole or not at all.
-const NOTE: &str = "decant-move-in-doubt";
 
 /// Keeps a verdict on one move from removing the note of the next.
 static LOCK: Mutex<()> = Mutex::new(());
@@ -80,7 +75,7 @@ impl Doubt {
             return Ok(());
         }
         let note = serde_json::to_string(self)?;
-        forget(&domain);
+        forget_note(&domain);
         with_room(|| symlink(&note, note_of(&domain)))?;
         if is_defined(&domain)? { sync(&domain) } else { Ok(()) }
     }
@@ -93,44 +88,17 @@ impl Doubt {
     fn domain(&self) -> io::Result<Domain> {
         Ok(Domain { name: self.name.clone(), uuid: self.uuid.parse().map_err(io::Error::other)? })
     }
-
-    fn read(blocker: &Path) -> Option<Self> {
-        serde_json::from_str(fs::read_link(blocker.join(NOTE)).ok()?.to_str()?).ok()
-    }
 }
 
 /// The doubts of all moves to this host, those under way too.
 pub fn all() -> Vec<Doubt> {
-    let blockers = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten();
-    blockers.filter_map(|blocker| Doubt::read(&blocker.path())).collect()
+    start_blocker::notes().collect()
 }
 
 /// The doubts that their moves have left open.
 pub fn open() -> Vec<Doubt> {
     let is_open = |doubt: &Doubt| doubt.domain().is_ok_and(|domain| !is_claimed(&domain));
     all().into_iter().filter(is_open).collect()
-}
-
-pub(crate) fn is_noted(uuid: Uuid) -> bool {
-    all().iter().any(|doubt| doubt.uuid == uuid.to_string())
-}
-
-/// Removes the note, so that the blocker can be lowered. It is not synced.
-pub(crate) fn forget(domain: &Domain) {
-    _ = fs::remove_file(note_of(domain));
-}
-
-/// Makes the blocker outlast a power cut as it is now, up or down.
-pub(crate) fn sync(domain: &Domain) -> io::Result<()> {
-    let sync_parent = |path: PathBuf| match sync_directory(&path) {
-        Err(error)
-            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) =>
-        {
-            Ok(())
-        }
-        synced => synced,
-    };
-    [note_of(domain), managed_save_of(domain)].into_iter().try_for_each(sync_parent)
 }
 
 impl Libvirt {
@@ -140,7 +108,7 @@ impl Libvirt {
     /// next comes here. Otherwise the domain may be started.
     pub fn settle_doubt(&self, doubt: &Doubt, is_elsewhere: bool) -> io::Result<()> {
         let (lock, domain) = (LOCK.lock(), doubt.domain()?);
-        if Doubt::read(&managed_save_of(&domain)).as_ref() != Some(doubt) {
+        if !all().contains(doubt) {
             return Ok(());
         }
         let mut connection = self.connect().map_err(io::Error::other)?;
@@ -154,7 +122,7 @@ impl Libvirt {
             state_copies::conclude_arrival(domain.uuid, false)?;
         }
         tracing::info!(vm = domain.name, is_elsewhere, "a move in doubt has its verdict");
-        forget(&domain);
+        forget_note(&domain);
         drop(lock);
         // Something else may still need the blocker.
         self.tidy_disks();
@@ -173,7 +141,7 @@ impl Libvirt {
                 || matches!(state, Ok(State::Running))
                 || never_ran(doubt.id)
             {
-                forget(&domain);
+                forget_note(&domain);
             }
         }
         Ok(())
@@ -182,8 +150,4 @@ impl Libvirt {
 
 fn is_defined(domain: &Domain) -> io::Result<bool> {
     Ok(Stamp::of(domain).map_err(io::Error::other)? != Stamp::Absent)
-}
-
-fn note_of(domain: &Domain) -> PathBuf {
-    managed_save_of(domain).join(NOTE)
 }

@@ -7,9 +7,15 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, Error, Uuid};
+use serde::de::DeserializeOwned;
 
-pub(crate) const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+use crate::disks::own_files::sync_directory;
+
+const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
+
+/// A link in a blocker, whose target is a [`Doubt`](crate::doubt::Doubt), so that it is made whole or not at all.
+const NOTE: &str = "decant-move-in-doubt";
 
 pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
     Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
@@ -57,7 +63,7 @@ pub(crate) fn clear_flag(connection: &mut Connection, domain: &Domain) {
 
 /// Removes the domain's definition, which libvirt refuses while the blocker is up.
 pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    crate::doubt::forget(domain);
+    forget_note(domain);
     let was_up = lower(domain);
     clear_flag(connection, domain);
     connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))
@@ -85,4 +91,38 @@ pub(crate) fn lower_all(
         }
     }
     Ok(())
+}
+
+/// The notes of all blockers.
+pub(crate) fn notes<T: DeserializeOwned>() -> impl Iterator<Item = T> {
+    let blockers = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten();
+    let targets = blockers.filter_map(|blocker| fs::read_link(blocker.path().join(NOTE)).ok());
+    targets.filter_map(|target| serde_json::from_str(target.to_str()?).ok())
+}
+
+/// Whether a move of the domain to this host waits for its verdict.
+pub(crate) fn has_note(uuid: Uuid) -> bool {
+    notes::<serde_json::Value>().any(|note| note["uuid"] == uuid.to_string())
+}
+
+/// Removes the note, so that the blocker can be lowered. It is not synced.
+pub(crate) fn forget_note(domain: &Domain) {
+    _ = fs::remove_file(note_of(domain));
+}
+
+/// Makes the blocker outlast a power cut as it is now, up or down.
+pub(crate) fn sync(domain: &Domain) -> io::Result<()> {
+    let sync_parent = |path: PathBuf| match sync_directory(&path) {
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) =>
+        {
+            Ok(())
+        }
+        synced => synced,
+    };
+    [note_of(domain), managed_save_of(domain)].into_iter().try_for_each(sync_parent)
+}
+
+pub(crate) fn note_of(domain: &Domain) -> PathBuf {
+    managed_save_of(domain).join(NOTE)
 }

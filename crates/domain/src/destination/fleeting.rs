@@ -13,7 +13,7 @@ use decant_libvirt::{Connection, Domain, Uuid};
 use parking_lot::Mutex;
 
 use crate::definition::{self, DEFINITION_DIR, draft_of, file_of};
-use crate::{doubt, start_blocker};
+use crate::start_blocker;
 
 /// Has a directory for each domain, so that nothing can be written through a link from before a reboot.
 const DIRECTORY: &str = "/run/libvirt/decant-definitions";
@@ -74,7 +74,7 @@ pub(super) fn is_fleeting(domain: &Domain) -> bool {
 pub(super) fn make_lasting(domain: &Domain) -> io::Result<()> {
     if is_fleeting(domain) {
         // The definition must not outlast its blocker, nor the blocker its verdict.
-        doubt::sync(domain)?;
+        start_blocker::sync(domain)?;
         let (text, mut room) = (fs::read(file_of(domain))?, open_room(domain)?);
         room.write_all(&text)?;
         room.set_len(text.len() as u64).and_then(|()| room.sync_all())?;
@@ -95,7 +95,7 @@ pub(crate) fn is_expected(domain: &Domain) -> bool {
 /// Removes the domain's definition, fleeting or not.
 pub(super) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
     if connection.is_persistent(domain).map_err(io::Error::other)? {
-        doubt::forget(domain);
+        start_blocker::forget_note(domain);
         start_blocker::lower(domain);
         start_blocker::clear_flag(connection, domain);
         connection.undefine_with_snapshots(domain).map_err(io::Error::other)?;

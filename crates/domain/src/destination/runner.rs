@@ -25,7 +25,7 @@ use crate::machine::{Ending, Entry, Evidence, Fault};
 use crate::record::{Record, Side};
 use crate::survey::{has_long_job, is_incoming};
 use crate::workarounds::{interrupts, tpm_placeholder};
-use crate::{DomainQemu, doubt, read_status, start_blocker};
+use crate::{DomainQemu, read_status, start_blocker};
 
 type Trouble = Box<dyn std::error::Error>;
 
@@ -152,7 +152,7 @@ impl Arrival {
                     })
                 }
             },
-            are_starts_blocked: ending.is_some() && doubt::is_noted(domain.uuid),
+            are_starts_blocked: ending.is_some() && start_blocker::has_note(domain.uuid),
         }
     }
 }
@@ -264,7 +264,7 @@ impl Runner<'_> {
                 interrupts::repeat(self.connection()?, domain)?;
             }
             Call::AllowStarts => {
-                doubt::forget(domain);
+                start_blocker::forget_note(domain);
                 start_blocker::lower(domain);
             }
             Call::Signal { is_gentle } => {
@@ -300,7 +300,7 @@ impl Runner<'_> {
             Call::Settle => self.settle()?,
             Call::ForgetNotes => {
                 unwritten_variables::forget(domain.uuid);
-                doubt::forget(domain);
+                start_blocker::forget_note(domain);
             }
             Call::HandBack { runs } => self.hand_back(runs)?,
         }
@@ -387,7 +387,7 @@ impl Runner<'_> {
         let end_job = || Protection::end(protection, copy);
         let refusal = definer.keep(self.connection()?, end_job)?;
         // A blocker that came back at a power cut would bar the domain's autostart.
-        _ = doubt::sync(&copy.domain);
+        _ = start_blocker::sync(&copy.domain);
         end_job()?;
         if refusal.is_none() {
             copy.set_autostart(true)?;

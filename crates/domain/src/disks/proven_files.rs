@@ -154,7 +154,9 @@ impl ProvenFiles {
             }
         }
         // The copies of a move in doubt may turn out stale, and must then make way for the next.
-        if !(self.copies.is_empty() || may_have_run && crate::doubt::is_noted(Uuid(self.uuid))) {
+        if !(self.copies.is_empty()
+            || may_have_run && crate::start_blocker::has_note(Uuid(self.uuid)))
+        {
             forget_arrival(Uuid(self.uuid));
         }
         if let Err(error) = state_copies::conclude_arrival(Uuid(self.uuid), may_have_run) {

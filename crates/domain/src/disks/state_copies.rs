@@ -36,7 +36,7 @@ use crate::disks::records::{all_records, find, read, record, write};
 use crate::disks::reserve::with_room;
 use crate::disks::tpm::is_known_as_shared;
 use crate::disks::users::users;
-use crate::{Libvirt, doubt};
+use crate::{Libvirt, start_blocker};
 
 /// A source's record from the start of a move.
 const LEFT: &str = "state-left";
@@ -272,7 +272,7 @@ pub(super) fn note_finish(uuid: Uuid) -> io::Result<()> {
 /// An arrival has ended, or has its verdict. Its files stay only if the guest `may_have_run` here.
 pub(crate) fn conclude_arrival(uuid: Uuid, may_have_run: bool) -> io::Result<()> {
     match may_have_run {
-        true if doubt::is_noted(uuid) => Ok(()),
+        true if start_blocker::has_note(uuid) => Ok(()),
         true => [UNUSED, USED].into_iter().try_for_each(|state| remove_record(uuid, state)),
         false => change_record(uuid, USED, UNUSED),
     }
@@ -357,7 +357,7 @@ fn is_passing(
     let is_placeholder = |xml: String| crate::workarounds::tpm_placeholder::is_placeholder(&xml);
     Ok(connection.state(domain)? != decant_libvirt::State::Running
         && (fleeting::is_expected(domain)
-            || doubt::is_noted(domain.uuid)
+            || start_blocker::has_note(domain.uuid)
             || connection.definition(domain)?.is_none_or(is_placeholder)))
 }
 
