@@ -98,6 +98,21 @@ fn removing_a_silent_host_hides_no_relapse() {
 }
 
 #[test]
+fn one_crash_beside_twenty_sound_hosts_is_chance() {
+    let mut script = half_patched();
+    for name in (0..20).map(|number| format!("h{number}")) {
+        script.add(&name);
+        script.fleet.amend(&name, |intent| intent.rollout_step = Some(RolloutStep::Patched));
+        script.says(&name, None, None);
+    }
+    b_says(&mut script, "third", 0, false);
+    assert!(matches!(stage(&script, "b"), Stage::Failed { .. }));
+    assert_eq!(script.fleet.rollout_state(), Some(&State::Running));
+    script.reboots("h0");
+    assert!(matches!(script.fleet.rollout_state(), Some(State::Paused { .. })));
+}
+
+#[test]
 fn a_doubt_holds_the_rollout() {
     let mut script = half_patched();
     script.add("c");

@@ -21,6 +21,9 @@ const SILENCE_TIMEOUT_MS: u64 = 90_000;
 /// One relapse, and one host in doubt, is put down to chance for so many patched hosts. Among thousands,
 /// some link is always down, and some hardware dies each night.
 const PATCHED_PER_ACCIDENT: usize = 200;
+/// So many more relapses are, one for each so many hosts that have stayed up and thus vouch for the patch.
+const EARLY_ACCIDENTS: usize = 2;
+const PATCHED_PER_EARLY_ACCIDENT: usize = 20;
 
 /// Tells one run of a host's system from the next. A soft-reboot keeps the kernel and its boot ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +92,8 @@ impl Fleet {
             self.fail_relapsed(name, "it has fallen silent since its patch, and may have crashed");
         }
         self.watch = Watch {
-            has_too_many_doubts: !doubts.is_empty() && doubts.len() > self.accidents_expected(),
+            has_too_many_doubts: !doubts.is_empty()
+                && doubts.len() > self.patched_count() / PATCHED_PER_ACCIDENT,
             doubts,
             turns_over_ms: last.turns_over_ms,
         };
@@ -139,7 +143,9 @@ impl Fleet {
     }
 
     fn fail_relapsed(&mut self, name: &str, cause: &str) {
-        let (vms, expected) = (self.residents(name), self.accidents_expected());
+        let (vms, others) = (self.residents(name), self.patched_count() - 1);
+        let expected = EARLY_ACCIDENTS.min(others / PATCHED_PER_EARLY_ACCIDENT)
+            + others / PATCHED_PER_ACCIDENT;
         // The pause is saved first, or a leader that died in between would leave none.
         let _ = self.amend_rollout(|rollout| {
             rollout.relapses += 1;
@@ -176,8 +182,8 @@ impl Fleet {
         registered.chain(reported).map(|vm| vm.spec.name.clone()).collect()
     }
 
-    fn accidents_expected(&self) -> usize {
-        self.hosts.values().filter(|host| host.is_patched()).count() / PATCHED_PER_ACCIDENT
+    fn patched_count(&self) -> usize {
+        self.hosts.values().filter(|host| host.is_patched()).count()
     }
 }
 
