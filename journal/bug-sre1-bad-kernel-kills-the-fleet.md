@@ -16,6 +16,12 @@ The same run now stops after one crash, with three guests dead and exit code 3, 
 | Rely on the pause | A pause lets drains finish, which fills the patched hosts. Their moves now wait. |
 | Cordon every patched host during a doubt | Each short cut would drop the reservations, and send VMs to unpatched hosts. |
 
+**Two wrong guesses.** With only one failure for 200 patched hosts, `decant-lab night --zone --hosts 400` paused for good at a death of hardware on three seeds of three, with 152 to 181 hosts patched.
+Hosts that stay up are evidence for the patch, so one more is allowed at 20 of them, and another at 40. Those nights now end in 4.20 to 4.22 h. The price is that a bad kernel can crash three hosts of a first wave of 40, not one.
+And `host remove` of a silent host ended the doubt, so the rollout went on and exited with 0. That now counts as its failure.
+
+The uniform night of 400 took 3.42 and 4.03 h on seeds 7001 and 7002, against 3.66 and 3.96 h before. Which hosts never return differs between the runs, and outweighs the holds.
+
 **A soft-reboot** keeps the kernel's boot ID. The agent reports systemd's `SoftRebootsCount` beside it. It is no part of the boot ID, since a change of that wipes the agent's records, and one failed `systemctl` must not.
 A hook may leave its reboot to a timer, which nothing shows. So under `--no-reboot`, a host that systemd runs must stay up for 90 s after its hook.
 
