@@ -136,6 +136,8 @@ fn the_controller_is_as_its_document_says() {
         api.call("POST /v2/hosts/a/labels", json!({ "labels": { "pool": "web" } }));
         api.call("POST /v2/vms/vm/rules", json!({ "anti_affinity_group": "web" }));
         api.call("GET /v2/hosts/a/migration-address", NONE);
+        let rules = json!({ "vm": "later", "pinned": true, "host_selector": {} });
+        api.call("POST /v2/rules", rules);
         api.call("GET /v2/rules", NONE);
         for path in ["consolidate/dry-run", "consolidate"] {
             api.call(&format!("POST /v2/{path}"), json!({ "max_hosts": 1 }));
