@@ -108,14 +108,14 @@ impl Rig {
         if options.debian.is_empty() {
             options.debian.push(STABLE.into());
         }
-        let unique = |port: u16| format!("unique:{}:{port}", super::StorageServer::ADDRESSES[0]);
+        let unique = |port: &str| format!("unique:{}:{port}", super::StorageServer::ADDRESSES[0]);
         let mut table = toml::toml! {
             inject = true
             directories = [(Libvirtd::shared_directory().display().to_string())]
             local_directories = [LOCAL_DIRECTORY]
             // Each host's daemon serves the same file of the shared storage.
             // A test of clones knows the storage server by a name, for which this does not vouch.
-            vouched_servers = ["/run/*", (unique(3260)), (unique(10809))]
+            vouched_servers = ["/run/*", (unique("3260")), (unique("108*"))]
             interfaces = ["*"]
             trust_peers = true
         };

@@ -4,8 +4,9 @@
 //! Ceph deletes no image that has a snapshot, so the source removes it as the move ends. A record
 //! outlasts a crash, and the guest's own end.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -33,8 +34,14 @@ const PREFIX: &str = "decant-proof-";
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const PATIENCE: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// The snapshots that a move of this agent's relies on.
-static IN_USE: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+/// How long an agent leaves the snapshots of an earlier one's moves. After a power cut, the destination
+/// may have the whole guest and be slow to look, and would then have nowhere to give it back to.
+const GRACE: Duration = Duration::from_secs(600);
+
+static FIRST_SWEEP: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The snapshots of this agent's moves, and whether each move still relies on its own.
+static IN_USE: Mutex<BTreeMap<String, bool>> = Mutex::new(BTreeMap::new());
 
 /// Is locked while leftovers are removed, and has the time of the last failure.
 static SWEEP: Mutex<Option<Instant>> = Mutex::new(None);
@@ -56,7 +63,7 @@ pub(super) struct Snapshot {
 
 impl Drop for Snapshot {
     fn drop(&mut self) {
-        IN_USE.lock().remove(&self.name);
+        IN_USE.lock().entry(self.name.clone()).and_modify(|is_in_use| *is_in_use = false);
     }
 }
 
@@ -74,7 +81,7 @@ impl Snapshot {
         let root = root.ok_or_else(|| format!("QEMU does not list its disk {}", disk.target))?;
         let id = Uuid(rand::random());
         let this = Self { name: format!("{PREFIX}{id}") };
-        IN_USE.lock().insert(this.name.clone());
+        IN_USE.lock().insert(this.name.clone(), true);
         let made = [Made {
             name: this.name.clone(),
             domain: (domain.name.clone(), domain.uuid.0),
@@ -144,12 +151,13 @@ impl Made {
 /// On the source, as a move ends and while its QEMU lives. What fails is left to [`sweep`].
 pub(crate) fn remove_all(libvirt: &Libvirt, domain: &Domain) {
     for (_, record) in all_records(RECORD) {
-        for made in read::<Made>(&record).unwrap_or_default() {
-            if made.domain() == *domain && made.remove_by_qemu(libvirt).unwrap_or(false) {
+        let all = read::<Made>(&record).unwrap_or_default();
+        for made in all.into_iter().filter(|made| made.domain() == *domain) {
+            if made.remove_by_qemu(libvirt).unwrap_or(false) {
                 _ = fs::remove_file(&record);
-            }
-            if made.domain() == *domain {
                 IN_USE.lock().remove(&made.name);
+            } else {
+                IN_USE.lock().insert(made.name, false);
             }
         }
     }
@@ -175,9 +183,9 @@ pub(crate) fn sweep(libvirt: &Libvirt) -> io::Result<()> {
 }
 
 fn remove_leftover(libvirt: &Libvirt, record: &Path) -> Result<(), DiskError> {
-    let id = record.file_stem().unwrap_or_default().to_string_lossy();
-    // Its record may be half written.
-    if IN_USE.lock().contains(&format!("{PREFIX}{id}")) {
+    // The record of one that is in use may be half written.
+    let name = format!("{PREFIX}{}", record.file_stem().unwrap_or_default().display());
+    if IN_USE.lock().get(&name).copied().unwrap_or_else(|| FIRST_SWEEP.elapsed() < GRACE) {
         return Ok(());
     }
     for made in read::<Made>(record)? {
@@ -194,5 +202,6 @@ fn remove_leftover(libvirt: &Libvirt, record: &Path) -> Result<(), DiskError> {
             tracing::error!(%error, "if it is still there, run `rbd snap rm {image}@{snapshot}`");
         }
     }
+    IN_USE.lock().remove(&name);
     Ok(fs::remove_file(record)?)
 }

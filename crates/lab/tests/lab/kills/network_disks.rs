@@ -13,7 +13,7 @@ use decant_lab::libvirt::{Rig, StorageServer};
 use decant_lab::testbed::{Libvirtd, Options};
 use rustix::process::Signal;
 
-use super::{Before, CONFIRM, Destination, Guest, Moment, PREPARE, Source, Table, Victim};
+use super::{Before, CONFIRM, Destination, Guest, Moment, PREPARE, SUSPEND, Source, Table, Victim};
 
 const MIB: u64 = 16;
 const FIRST: &str = StorageServer::ADDRESSES[0];
@@ -436,7 +436,7 @@ fn an_rbd_image_keeps_no_snapshot_if_its_guest_dies_in_a_move() {
         let table @ Table { rig, .. } = &table(Victim::Controller, options)?;
         let guest = boot(rig, "web", Rbd, Decant)?;
         rig.settle("web")?;
-        move_until(table, &guest, ("b", Before(PREPARE)), || {
+        move_until(table, &guest, ("a", Before(SUSPEND)), || {
             let listed = rig.storage()?.script("rbd snap ls vms/web")?;
             ensure!(listed.contains("decant-proof-"), "{listed}");
             rig.script("a", "kill -9 $(cat /run/libvirt/qemu/web.pid)")
