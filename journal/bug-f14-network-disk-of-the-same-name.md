@@ -34,7 +34,7 @@ The first version failed every move of a qcow2 image to QEMU 10, since an export
 The samples stay, for they catch most mistakes in the operator's word. The destination refuses an image for which the state brings no proof (`disks/network/identity.rs`).
 
 **The snapshot's cost.** QEMU drains the disk and holds its main loop while Ceph makes it, as the move begins. That has not been measured on a real cluster. Ceph copies each object that the guest first writes during the move, and deletes no image that has a snapshot.
-So the source removes it through its QEMU as the move ends, if the servers answer. Otherwise a synced record has it tried again, by QEMU or by `qemu-img` (`disks/network/snapshots.rs`). That fails if the source never returns, or if QEMU has ended and libvirt's secret is private.
+So the source removes it through its QEMU as the move ends, if the servers answer. Otherwise a synced record has it tried again, by QEMU or by `qemu-img` (`disks/network/snapshots.rs`). An agent leaves an earlier one's for ten minutes, in case the destination has yet to look. That fails if the source never returns, or if QEMU has ended and libvirt's secret is private.
 
 **With 0.3.0.** Its source promises no proof, so the destination refuses before Prepare. Its destination would not look for the snapshot, so the hash covers the snapshot's name: that host gets another, and the guest resumes on its source.
 
