@@ -76,7 +76,7 @@ class Move:
         self.commands: list[tuple[str, subprocess.Popen[str]]] = []
         self.dark: list[Host] = []
         self.namesakes_files: list[Path] = []
-        self.was_on_time = False
+        self.was_on_time = self.is_called_stale = False
         self.said = ""
 
     def run(self, bystanders: dict[str, str]) -> str:
@@ -273,9 +273,12 @@ class Move:
     def is_calm(self) -> bool:
         if "held" in self.states(self.source):
             self.outcome.was_held = True
-            how = f"vm resolve {self.name} --{'discard' if self.has_run_there() else 'resume'}"
+            how = f"vm resolve {self.name} --{'discard' if self.has_run_there() or self.is_called_stale else 'resume'}"
             local = f"{W}/decant {how} --local={self.source.root}/agent.toml"
-            say("   ", how, "->", self.source.sh(local, check=False) if self.source.has_proxy else sh(f"{DECANT} {how}", check=False))
+            said = self.source.sh(local, check=False) if self.source.has_proxy else sh(f"{DECANT} {how}", check=False)
+            say("   ", how, "->", said)
+            # A guest that arrived paused has printed nothing, and belongs to its destination all the same.
+            self.is_called_stale |= "discard it" in said and (self.plan.is_paused or self.plan.option == "--suspend")
             time.sleep(1)
             return False
         moves = [it for host in self.hosts.values() for it in host.report()["migrations"] if it["vm"] == self.name]
@@ -323,7 +326,7 @@ class Move:
         domain = self.domain
         judge_requests(domain.ledger.failed, "full disk" in self.kinds)
         if ending == "died" and not domain.host.qemu(self.name):
-            domain.host = self.destination if self.has_run_there() or self.outcome.said_success else self.source
+            domain.host = self.destination if self.has_run_there() or self.is_called_stale or self.outcome.said_success else self.source
         home = domain.host
         other = self.source if home is self.destination else self.destination
         home.virsh(f"destroy {self.name} --graceful", check=False)
@@ -342,6 +345,7 @@ class Move:
     def recover(self, home: Host) -> str:
         """Starts a lost guest as docs/disks.md says: a destination that lost power, and has no definition, is given the source's."""
         if home in self.dark and home is self.destination and home.state(self.name) == "undefined":
+            self.rename_state_back(home)
             self.define_as_kept(home)
         # A source that has lost power must first learn that the guest never ran elsewhere.
         wait(lambda: any(not self.domain.start(it) for it in self.hosts.values()), 60)
@@ -352,8 +356,16 @@ class Move:
             self.kinds.add("files renamed back by hand")
             for aside in home.path(IMAGES).glob(f"{self.name}-*.decant-old-*"):
                 aside.rename(aside.with_suffix(""))
+            self.rename_state_back(home)
             self.define_as_kept(home)
         return self.domain.start(home)
+
+    def rename_state_back(self, host: Host) -> None:
+        """libvirt would make blank variables and a new TPM in place of those that the agent has renamed."""
+        for path in map(host.path, (self.domain.variables, self.domain.tpm)):
+            for aside in sorted(path.parent.glob(f"{path.name}.decant-old-*"))[-1:]:
+                if not path.exists():
+                    aside.rename(path)
 
     def define_as_kept(self, host: Host) -> None:
         kept = [*self.source.path("/etc/libvirt/qemu").glob(f"{self.name}.xml"), *self.source.path("/var/lib/libvirt/decant/files").glob(f"{self.name}.xml.*")]
@@ -368,3 +380,5 @@ class Move:
             self.namesakes_files[0].unlink()
         for host in self.hosts.values():
             host.sh(f"rm -rf {IMAGES}/*.decant-old-* /var/lib/libvirt/decant/files/*")
+            if self.outcome.was_held:
+                host.sh(f"rm -f {self.domain.variables}.decant-old-* {self.domain.tpm}.decant-old-*")
