@@ -101,7 +101,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Simulating the link](link-simulation.md) on 10,000 paths: the flaws that it found. [A smaller model](one-trial.md#the-model-in-place-of-the-simulation) has replaced it.
 - [Jitter and loss in the lab](noisy-links.md), which reproduce two slow paths; [judging that every move ends](judging-progress.md).
 - [Chaos](chaos.md), [model checking](model-checking.md), [fuzzing](fuzzing.md) and [hostile peers](hostile-peers.md).
-- [One queue for all tests](one-test-queue.md), and what each uses.
+- [One queue for all tests](one-test-queue.md), and what each uses; [cores of their own, and moves that wait](steady-tests.md).
 - [The engine's tests](engine-tests.md): a process for each, and the deliberate bugs that they must catch.
 - [Tests that had been loosened](loosened-tests.md), and what replaced them; [tests that fail by chance](flaky-tests.md).
 - [Floods](floods.md): strangers from many addresses, and what one peer can make us write.

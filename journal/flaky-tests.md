@@ -2,6 +2,8 @@
 
 `make test` failed twice by chance, so we ran its tests and scripts again and again on an overloaded machine: 20 cores, at a load of 100 to 300.
 
+[Pinned cores and held moves](steady-tests.md) answer the two common causes.
+
 ## Faults, now mended
 
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md#the-bound-was-not-always-applied) was a real bug, which its test showed in half of its runs.
