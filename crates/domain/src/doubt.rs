@@ -1,7 +1,7 @@
 //! Keeps a destination from starting a domain until it has a verdict on the move that brought it.
 //!
 //! Finish gives this host a definition, while the source may yet resume its own copy. So from Prepare on
-//! the [start blocker](crate::start_blocker) is up, with a note of the move inside it. Nothing lowers a
+//! the start blocker is up, with a note of the move inside it. Nothing lowers a
 //! blocker that has a note. The note goes when the guest is seen to run here, when it is proven never to
 //! have, or when the source or an operator says what became of the source's copy.
 //!
