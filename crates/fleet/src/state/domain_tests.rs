@@ -534,3 +534,44 @@ fn an_owners_suspend_is_no_alarm() {
         assert_eq!(script.fleet.overview(0).unhealthy_vms.len(), alarms);
     }
 }
+
+#[test]
+fn a_doubt_gets_only_a_sure_verdict() {
+    use VmOutcome::{InDoubt, Lost};
+    use VmState::{Held, Running};
+    use decant_api::agent::{Doubt, Verdict};
+    for (vm_outcome, on_a, has_resumed, is_elsewhere) in [
+        (InDoubt, Some(Held), None, None),
+        // It may have been resumed, and shut down since.
+        (InDoubt, None, None, None),
+        (InDoubt, None, Some(true), Some(true)),
+        (InDoubt, None, Some(false), Some(false)),
+        // It was discarded, and booted afresh.
+        (InDoubt, Some(Running), Some(false), Some(true)),
+        // A source of the last release reports no verdict.
+        (InDoubt, Some(Running), None, Some(true)),
+        (Lost, None, None, Some(false)),
+    ] {
+        let engine = Some(MigrationEngine::Decant);
+        let mut script = with_a_domain(engine);
+        let attempt = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap().attempt;
+        let (mut script, id) = (script.with_a_new_controller(), attempt.id);
+        let vms = Vec::from_iter(on_a.map(|state| domain("a", "1", engine, state)));
+        let verdicts = Vec::from_iter(has_resumed.map(|has_resumed| Verdict { id, has_resumed }));
+        let view = super::script::failed(&attempt, vm_outcome);
+        script.fleet.handle_report(Report { vms, verdicts, ..script.report("a", None, view) });
+        let doubts = vec![Doubt { id, vm: "web".into(), source: "a".into() }];
+        script.fleet.handle_report(Report { doubts, ..script.report("b", None, None) });
+        let told = script.step().into_iter().find_map(|order| match order {
+            Order::Repair { host, repair: Repair::Tidy(_, tidy) } if host == "b" => {
+                Some(tidy.is_elsewhere)
+            }
+            _ => None,
+        });
+        assert_eq!(told, is_elsewhere, "{vm_outcome:?}, {on_a:?}, {has_resumed:?}");
+
+        // An operator's word goes to b alone only if a has no held copy, and lets it start no second one.
+        let alone = script.fleet.resolve_doubt("web", false).map(|told| told.is_some()).ok();
+        assert_eq!(alone, (on_a != Some(Running)).then_some(on_a.is_none()), "{on_a:?}");
+    }
+}
