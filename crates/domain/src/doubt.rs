@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::Stamp;
 use crate::destination::fleeting::is_claimed;
-use crate::disks::guest_state::files_of;
+use crate::disks::state_copies::files_of;
 use crate::disks::{aside_definition, left_behind, state_copies};
 use crate::start_blocker::{self, forget_note, managed_save_of, note_of, sync};
 use crate::{ArrivingDisks, Libvirt, with_room};

@@ -21,7 +21,7 @@ use crate::Libvirt;
 use crate::disks::error::DiskError;
 use crate::disks::own_files::OwnFiles;
 use crate::disks::plan::{Defined, Handling};
-use crate::disks::state_copies;
+use crate::disks::state_copies::{self, files_of};
 use crate::disks::tpm::is_known_as_shared;
 
 /// The largest file of a guest's state, or log, that is read.
@@ -95,13 +95,7 @@ impl Libvirt {
     }
 }
 
-/// The files with a domain's UEFI variables and its TPM's state.
-pub(crate) fn files_of(xml: &DomainXml<'_>) -> Vec<PathBuf> {
-    let flash = xml.writable_flash().into_iter().filter_map(|it| it.path);
-    flash.chain(xml.variable_store()).chain(xml.tpm_state()).collect()
-}
-
-/// The files that get that state on a destination.
+/// The files that get a guest's UEFI variables and TPM state on a destination.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct GuestState {
     /// The TPM's file, and what an earlier stay has left there.

@@ -29,7 +29,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::destination::fleeting;
 use crate::disks::file_conflicts::is_reserved;
-use crate::disks::guest_state::files_of;
 use crate::disks::inventory::Inventory;
 use crate::disks::own_files::{OwnFiles, old_name, rename, sync_directory};
 use crate::disks::records::{all_records, find, read, record, write};
@@ -359,6 +358,12 @@ fn is_passing(
         && (fleeting::is_expected(domain)
             || start_blocker::has_note(domain.uuid)
             || connection.definition(domain)?.is_none_or(is_placeholder)))
+}
+
+/// The files with a domain's UEFI variables and its TPM's state.
+pub(crate) fn files_of(xml: &DomainXml<'_>) -> Vec<PathBuf> {
+    let flash = xml.writable_flash().into_iter().filter_map(|it| it.path);
+    flash.chain(xml.variable_store()).chain(xml.tpm_state()).collect()
 }
 
 #[cfg(test)]

@@ -14,8 +14,8 @@ use decant_api::agent::{Attempt, IncomingDomain};
 use decant_libvirt::{Domain, DomainXml, Uuid};
 
 use crate::ArrivingDisks;
-use crate::disks::guest_state::files_of;
 use crate::disks::own_files::sync_directory;
+use crate::disks::state_copies::files_of;
 
 /// Has a link for each domain, whose target is its latest move, the agent that took that, and its source.
 const DIRECTORY: &str = "/var/lib/libvirt/decant/unfinished";

@@ -6,9 +6,11 @@
 use decant_api::disks::Location;
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
+use decant_libvirt::{Connection, Domain, Error};
 
 use super::servers::is_ceph;
 use crate::Libvirt;
+use crate::disks::bitmap_storage::all_bitmaps;
 
 /// The largest image that is compared whole, which happens in the pause. A config drive is smaller.
 pub(super) const WHOLE_BYTES: u64 = 16 << 20;
@@ -21,6 +23,25 @@ const UNIQUE: &str = "unique:";
 /// inside it, and makes none of an image that it only reads.
 pub(super) fn takes_snapshot(disk: &Disk, image: &NetworkImage) -> bool {
     is_ceph(&image.location) && image.is_top && disk.is_writable && disk.format != "qcow2"
+}
+
+/// Whether blocks of a disk that is not copied are compared. Other guests write to a shareable one, in the
+/// pause too, and the destination writes to an image [`with_bitmaps`] as it opens it.
+pub(super) fn is_compared(disk: &Disk, image: &NetworkImage, with_bitmaps: &[String]) -> bool {
+    !(disk.is_shareable || image.is_top && with_bitmaps.contains(&disk.target))
+}
+
+/// The targets of the `disks` whose qcow2 images have bitmaps, if any such image is on the network.
+pub(super) fn with_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    disks: &[Disk],
+) -> Result<Vec<String>, Error> {
+    if !disks.iter().any(|disk| disk.format == "qcow2" && disk.image.is_none()) {
+        return Ok(Vec::new());
+    }
+    let marked = all_bitmaps(libvirt, domain)?.into_iter().filter(|own| !own.sound.is_empty());
+    Ok(marked.map(|own| own.disk.target).collect())
 }
 
 /// Whether the pause proves an image of that many `bytes`, given whether its blocks are compared there.

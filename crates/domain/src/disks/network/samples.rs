@@ -24,13 +24,12 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::destination::ProvenNode;
-use super::identity::{WHOLE_BYTES, takes_snapshot};
+use super::identity::{WHOLE_BYTES, is_compared, takes_snapshot, with_bitmaps};
 use super::nbd::Client;
 use super::servers::provable;
 use super::snapshots::{self, Snapshot};
 use crate::Libvirt;
 use crate::carrier::sockets::private_directory;
-use crate::disks::bitmap_storage::all_bitmaps;
 use crate::disks::error::DiskError;
 
 /// Has what the guest writes during the move.
@@ -96,25 +95,6 @@ impl Image {
     fn unreadable(&self, error: impl std::fmt::Display) -> DiskError {
         format!("QEMU cannot read {} ({error}); check the storage", self.name).into()
     }
-}
-
-/// Whether blocks of a disk that is not copied are compared. Other guests write to a shareable one, in the
-/// pause too, and the destination writes to an image [`with_bitmaps`] as it opens it.
-pub(super) fn is_compared(disk: &Disk, image: &NetworkImage, with_bitmaps: &[String]) -> bool {
-    !(disk.is_shareable || image.is_top && with_bitmaps.contains(&disk.target))
-}
-
-/// The targets of the `disks` whose qcow2 images have bitmaps, if any such image is on the network.
-pub(super) fn with_bitmaps(
-    libvirt: &mut Connection,
-    domain: &Domain,
-    disks: &[Disk],
-) -> Result<Vec<String>, Error> {
-    if !disks.iter().any(|disk| disk.format == "qcow2" && disk.image.is_none()) {
-        return Ok(Vec::new());
-    }
-    let marked = all_bitmaps(libvirt, domain)?.into_iter().filter(|own| !own.sound.is_empty());
-    Ok(marked.map(|own| own.disk.target).collect())
 }
 
 /// The source's part.

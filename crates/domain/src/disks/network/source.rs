@@ -14,8 +14,7 @@ use decant_vmm::disks::peers::{
 };
 use decant_vmm::qemu::await_completions;
 
-use super::identity::is_provable;
-use super::samples::{is_compared, with_bitmaps};
+use super::identity::{is_compared, is_provable, with_bitmaps};
 use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
