@@ -15,7 +15,7 @@ impl Fleet {
         })
     }
 
-    /// As [`Self::due_verdicts`], for one VM and the hosts that can hear them.
+    /// As `due_verdicts`, for one VM and the hosts that can hear them.
     pub fn verdicts_on(&self, vm: &str) -> Vec<(String, MigrationId, Tidy)> {
         let due = self.doubts().filter(|(host, doubt)| doubt.vm == vm && self.is_reachable(host));
         due.filter_map(|(host, doubt)| {
