@@ -36,7 +36,7 @@ The first three of these are in 4f8810de. None was reproduced on a real host: ea
 | 313439 | A subscription that had seen QEMU's end, and was lost later, vouched against later starts. | A start in the domain's log makes that unknown too. |
 | 61991 | In the new code: after one kind of error, Finish was recorded for a QEMU that a kill had just called unused. | Fixed. |
 | 2897 | A paused guest arrives whole, its QEMU dies unheard, and the operator resumes the source. | That is the operator's word, wrongly given: the guest is its destination's. |
-| 58050 | QEMU refuses a resume, which breaks the seal, and the agent dies before it records that. The next agent takes it for a tenant's resume and suspend, and leaves the guest paused. | Stays. The host shows the same in both cases, and to undo a suspend is worse. `virsh resume` mends it. The simulator excuses just this. |
+| 58050 | QEMU refuses a resume, which breaks the seal, and the agent dies before it records that. The next agent takes it for a tenant's resume and suspend, and leaves the guest paused. | Stays, as SO9. The host shows the same in both cases, and to undo a suspend is worse. `virsh resume` mends it. The simulator excuses just this. |
 
 Three more showed as the decisions were written down in one place.
 
