@@ -32,6 +32,7 @@ The nested machine weighs 4, a core for each vCPU. Agents busy-poll only with 8 
 | The rollout of twenty hosts, and the soak | 4 | passed | 105, 42 |
 | Eight tests in the nested machine | 4 | passed | 23 to 84 |
 | The two of paging, on a quarter of their weight | 4 | **timed out** | They got 1.6 cores, and a move took over 40 s, as [on busy cores before](flaky-tests.md#paging-on-busy-cores). |
+| The one with huge pages, on half of its weight, at a load of 55 | 8 | passed, with moves of up to a minute | 334 |
 | Over 30 others of the lab's, drawn at random, and 1,000 of the other crates' | 1 or 2 | passed | |
 
 Pinning keeps the queue's tests from one another, and not from other work on the machine.
