@@ -2,8 +2,8 @@
 # apparmor.sh memory|stream|local|network
 # A domain moves there and back under libvirt's own enforcing profiles. lib/confined.sh has the cases that SELinux shares.
 # It needs a kernel with AppArmor, so the lab's tests run it in the nested machine.
-export TRUST=1
 # shellcheck source=/dev/null
+export TRUST=1
 SUITE=trixie+devices; export SUITE; . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/confined.sh"
 mount -t securityfs none /sys/kernel/security || fail "this kernel lacks AppArmor"
 # The nested machine keeps this change in memory. A host's /usr is read-only, so each mounts a directory of its own there.

@@ -1,8 +1,8 @@
 #!/bin/bash
 # The source loses power just after the commit, and the guest's NBD server stands still for longer than b waits to read from it.
 # b has every page, and then a sound disk, so the guest must run there.
-export TRUST=1
 # shellcheck source=/dev/null
+export TRUST=1
 . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/nbd.sh"
 host a; TABLE="socket = '$W/b.sock'" host b; touch "$W/steps"
 python3 "$LIB/relay.py" "$W/b.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &

@@ -3,8 +3,8 @@
 # A domain moves there and back under Debian's enforcing policy, with packaging/decant.cil. One whose shared disk would be relabelled is refused.
 # It needs a kernel that has booted with `security=selinux enforcing=0`, so the lab's tests run it in the nested machine.
 # POLICY may name a copy of a RHEL host's /etc/selinux/targeted, which then gets no module.
-export TRUST=1
 # shellcheck source=/dev/null
+export TRUST=1
 SUITE=trixie+selinux; export SUITE; . "$(dirname "$0")/lib/hosts.sh"; . "$LIB/confined.sh"
 [ -n "$DECANT_NESTED" ] || fail "run it in the nested machine"
 mount -t selinuxfs none /sys/fs/selinux || fail "this kernel lacks SELinux"

@@ -470,6 +470,11 @@ fn a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state() {
         for (carrier, is_defined) in CARRIERS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
             let name = &format!("web{}-{is_defined}", carrier as u8);
             let state = start_with_tpm(&rig, name, carrier, is_defined)?;
+            // A shared state is there before the move. One that Prepare makes is decant's to remove.
+            let own = state.rsplitn(3, '/').last().unwrap_or_default();
+            let archive = Libvirtd::shared_directory().join("tpm.tar").display().to_string();
+            rig.run("a", &format!("tar -cPf {archive} {own}"))?;
+            rig.run("b", &format!("tar -xPf {archive}"))?;
             let crawl = Parameters {
                 bandwidth: Some(1 << 10),
                 postcopy: Postcopy::Never,
