@@ -7,12 +7,13 @@ A running guest shows none of it, since QEMU and swtpm answer from memory. Only 
 
 `checks/findings/files/soak.py SEED MOVES` has two hosts, and repeats this:
 
-1. It makes a checkpoint, and orders a move: by the engine, by QEMU's stream, or through the proxy by either of those or passed on. Every sixth guest is paused first.
+1. It makes a checkpoint, and orders a move: by the engine or by QEMU's stream, from a controller or through the proxy. The proxy's caller may add `--suspend`, its domain's own `--dname`, or one that must be refused. Some guests are paused first.
 2. It strikes with one or two faults, on either host: a cancel, a kill of an agent, libvirtd, the proxy or QEMU, a power cut, a full disk, one of ten `virsh` commands, or a bystander whose disk is at one of the guest's paths.
-   A fault is aimed at the copy, the pause, the guest's first write on the destination or the end; or a relay holds one of the calls that follow Prepare, Finish, Resume or Confirm. Every fifth move has none, and must complete.
+   A fault is aimed at the copy, the pause, the guest's first write on the destination or the end; or a relay holds one of the calls that follow Prepare, Finish, Resume or Confirm. Of five moves, two have faults, two have [a tenant's event](#tenants-events), and one has neither and must complete.
 3. It mends the faults, and does only what the docs ask of an operator, such as resolving a held copy.
 4. It stops the guest, and starts it from its definition. The host that it has left is tried first: if that can start it, every write must be there too.
 5. It makes an incremental backup from each checkpoint, and hashes the files of a shut-off domain on each host, and the base images.
+6. It looks for the guest's variables and TPM keys on both hosts. A guest that lives, and was never held, must have them once.
 
 **The guest** (`guest.c`) has no operating system. It writes in turn to a local disk, a shared one, a local overlay, its flash and its TPM, and prints each cell's old and new value. At boot it prints every cell.
 All its copies append to one console file, so the judge (`judge.py`) reads one history. A lost write shows at the next start or before it is overwritten, and a second copy breaks the count of writes.
@@ -25,14 +26,14 @@ A run fails if it never drew some kind, or if under a fifth of the moves by some
 | The proxy's rig, in Python | The lab, or `hosts.sh` | It shares no code with decant, runs any release's program, and has a relay that can hold a call in the soak's own process. |
 | SeaBIOS over a flash device | OVMF and Linux | QEMU and libvirt treat that flash as they do UEFI variables, and the guest boots in about a second. |
 | Each host's `/etc` and `/var` on an ext4 of its own | A tmpfs | It can fill up, and `EXT4_IOC_SHUTDOWN` makes it forget what was not synced. |
-| Faults dealt from a shuffled deck | Independent draws | 63 moves then draw every kind. |
+| Faults dealt from a shuffled deck | Independent draws | 80 moves then draw every kind. |
 
 **What it does not show.** Neither QEMU nor swtpm syncs a guest's writes to its flash or TPM. So before a power cut the soak syncs those two files, on a host where the guest has run; on any other, decant must have.
 Shared storage is one tmpfs, with working locks, and never fails. No link is cut: `libvirt faults` and the other soaks do that. A seed fixes what is drawn, but not the timing.
 
 ## Runs
 
-Each is of 63 moves, which take about 10 minutes on a machine that is busy with other work.
+Each of these is of 63 moves, which take about 10 minutes on a machine that is busy with other work.
 
 | decant | seeds | what broke |
 | --- | --- | --- |
@@ -52,3 +53,45 @@ Its hosts had no `decant` for the hook `decant-chains` to run. And it did not re
 
 Five of eight fresh seeds passed their 63 moves, and each of the others had one wrong move. Seed 867327 found [SO7](bug-so7-resumed-source-leaves-a-copy.md).
 In 144527 and 619794 the destination's libvirtd was killed in the pause of a passed-on call, and the source held its copy until it was resumed. That is what is left of [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md).
+
+## Tenants' events
+
+The older soak could pass while a restart in a move's set-up lost confirmed writes (SS1). It struck only from Prepare on, and with one command at a time.
+
+`tenant.py` draws one of eleven events at one of ten steps, from the order to the end:
+
+- `virsh destroy` and `start`, with or without `qemu-img commit` between them
+- `virsh reboot`, at the step or before the move; the guest's own panic, reset or power-off
+- `virsh blockcommit`, and `qemu-img commit` into the destination's base
+- an internal or an external snapshot, with or without libvirt's record
+
+**The event is ordered.** The relays count decant's calls, and from the drawn one on they hold every call on both hosts until the event is over. A command that waits for the move's job gets 1.5 s, and then goes on beside the move.
+Pages flow without any call, so in the copy and in postcopy the link is slowed too. The guest takes its orders from its serial port's scratch register, and prints each as it obeys.
+
+**The judge** goes by the commands that were accepted. The guest must have booted as often as it would have with no move, and run or be off likewise. An accepted snapshot or commit must be in the domain's images after its next start, with the contents that it had.
+A refused command is no violation, but for a start long before the pause. In the handover both hosts have a paused copy, and the guest may go on from the one that was not destroyed.
+
+`EVENTS=all` makes every move an event's, and 114 moves then draw each at each step. A run of 80 draws about 30 of those 110 pairs.
+
+| decant | seeds | moves | what broke |
+| --- | --- | --- | --- |
+| 4f8810de | 161614, 38348, 572232: all failed | The 27 by the engine of each | 67 of 81 left variables or keys (SS7). One lost confirmed writes after a commit (SS1), one a snapshot (SS3), one a reboot (SS4) and one a panic (SS5). One never ended (SO8). |
+| 4f8810de, with the look for keys off | 38348 | Its other 53 | A lost reboot (SS4), and broken checkpoints (SS11) |
+| c7d8fead | 41, 42: both failed | 160 | One wrong move each, both the soak's mistakes |
+| 4dfcdbad | 61, 62, 63: the last passed | 220 | A lost guest started on blank variables, and a renamed TPM stayed: see [the record](record-at-66ae006c.md). The soak hung in 61's move 59, by its own mistake. |
+| 66ae006c | 151842, 243712, 335511, 366853: all passed | 320 | Nothing |
+| e0bcf506 | 70303, 482084, 774925, 941186: all passed | 320 | Nothing. Each had first made about 40 right moves at 66ae006c, and was stopped to free the machine. |
+
+Those 640 moves had 240 events, in 106 of the 110 pairs, and 315,000 confirmed writes. In 63 the guest ended, by a fault or by its own event, and started again with every write.
+
+4f8810de does not know `trust_peers`, so an unchanged soak ends there at its first move by QEMU's stream.
+
+**Known issues still fail it.** A guest that stops while QEMU's stream carries it breaks its checkpoints (SS11), and the judge does not excuse that. Both restarts in the stream's pause failed for it at 8091aa28. None of the last 640 moves met it, so a fresh seed can still fail.
+
+**The soak's own mistakes,** each mended after a run had failed for it:
+
+- It took a destination's waiting copy for the guest, and demanded that the guest be off once that was destroyed.
+- It took libvirt's copy of the blank template, and swtpm's file in flight, for copies of the guest's state.
+- It demanded a checkpoint that was made in a waiting QEMU which a fault then killed.
+- Its operator insisted on resuming a paused guest's held copy, though decant said to discard it.
+- Its operator did not rename a lost guest's variables and TPM state back, nor remove what a held move had left. Both steps are new since 4f8810de.
