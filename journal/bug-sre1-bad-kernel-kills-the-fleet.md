@@ -11,6 +11,7 @@ The same run now stops after one crash, with three guests dead and exit code 3, 
 
 | option | why not |
 | --- | --- |
+| Pause whatever `--max-failures` says | Built first. It broke that flag's documented meaning, and with it the lab's operator, who cuts hosts' power and allows any number of failures. A number that is given now decides. |
 | Count the crash only towards `--max-failures` | Its default is 10 or more in a fleet of 400, so eleven full hosts would die first. |
 | Hold at any silent host, in any fleet | The model of a night drops each link for 1 to 20 s every two hours. Of 4,000 hosts, 5.5 are then silent on average, and none for 0.4% of the time. So one doubt, and one failure, is allowed for 200 patched hosts. |
 | Rely on the pause | A pause lets drains finish, which fills the patched hosts. Their moves now wait. |

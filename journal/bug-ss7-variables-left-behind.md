@@ -21,7 +21,7 @@ To remove a file, a host must know that the guest has its state synced elsewhere
 - Once the handed-over QEMU has ended and no domain names a file, it is renamed in its own directory. Its record has the new name first, so no crash loses it.
 - On the word that the move has completed with its definition, the renamed file is removed. If it has lost its stamp meanwhile, it gets its name back.
 - On the word that the guest never ran elsewhere, it gets its name back before the definition does.
-- A destination records the files that are missing before Prepare, and removes those if the guest never ran there. After a power cut past Finish it only renames them.
+- A destination records the files that are missing before Prepare, and removes those if the guest never ran there. After a power cut past Finish it leaves them in place. A first version renamed them, and the manual's recovery then booted the guest with blank ones, in silence. The soak found that.
 - The source no longer saves the TPM's state: Confirm deletes that only once the destination has synced its own.
 
 **What stays, on purpose.**

@@ -345,7 +345,6 @@ class Move:
     def recover(self, home: Host) -> str:
         """Starts a lost guest as docs/disks.md says: a destination that lost power, and has no definition, is given the source's."""
         if home in self.dark and home is self.destination and home.state(self.name) == "undefined":
-            self.rename_state_back(home)
             self.define_as_kept(home)
         # A source that has lost power must first learn that the guest never ran elsewhere.
         wait(lambda: any(not self.domain.start(it) for it in self.hosts.values()), 60)

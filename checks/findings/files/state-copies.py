@@ -4,6 +4,7 @@
     failed          not on the destination of a move that has failed
     shared          still there, if the hosts share the variables' directory unknown to decant
     power-cut       out of another domain's reach while the source is in doubt, and gone once the controller has told it
+    lost-power      still in place on a destination that has lost power after Finish, since they may be the newest
     ownerless       the doctor lists those that an earlier release has left
 """
 
@@ -15,7 +16,7 @@ import rig
 from domain import QEMU, SHARED, Domain, prepare_storage
 from hosts import DECANT, Host, start_controller
 from plain import WAY, Pick, migrate, restart, start_hosts
-from rig import CONFIRM, FINISH, W, sh, wait
+from rig import CONFIRM, FINISH, RESUME, W, sh, wait
 
 
 def boot(host):
@@ -97,6 +98,31 @@ def power_cut():
     controller.send_signal(signal.SIGCONT)
     wait(lambda: not web.state_files(a), 45)
     return left_on(a, web) + restart(web)
+
+
+def lost_power():
+    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
+    a, b = hosts = [Host("a"), Host("b")]
+    prepare_storage(hosts)
+    for host in hosts:
+        host.serve()
+    controller, resumes, web = start_controller(hosts), threading.Event(), boot(a)
+    wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    b.on_call = lambda procedure: procedure == RESUME and (resumes.set(), threading.Event().wait())
+    sh(f"{DECANT} vm migrate web --to b --no-wait")
+    assert resumes.wait(90), "Resume never came"
+    controller.send_signal(signal.SIGSTOP)
+    b.sync()
+    before = web.state_files(b)
+    assert len(before) == 2, before
+    b.power_off()
+    b.on_call = lambda _: None
+    b.forget_unsynced()
+    b.boot(agent=False, proxy=False)
+    b.revive()
+    # The agent sees to such files at each scan, and scans every 5 s.
+    has_changed = wait(lambda: web.state_files(b) != before, 15)
+    return [f"the destination has {web.state_files(b)}, not {before}"] * bool(has_changed)
 
 
 def ownerless():

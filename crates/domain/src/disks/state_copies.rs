@@ -251,8 +251,8 @@ pub(super) fn note_completion(uuid: Uuid) -> io::Result<()> {
 pub(super) fn note_arrival(libvirt: &Libvirt, uuid: Uuid, xml: &DomainXml<'_>) -> io::Result<()> {
     let _lock = LOCK.lock();
     settle(libvirt, uuid)?;
-    // No verdict on an earlier departure may touch the files of this stay.
-    remove_record(uuid, LEFT)?;
+    // No verdict on an earlier move may touch the files of this stay, nor its verdict those of that move.
+    [LEFT, USED].into_iter().try_for_each(|state| remove_record(uuid, state))?;
     let mut new = Vec::new();
     for file in StateFile::all_of(libvirt, xml) {
         // A path that cannot be looked at is reported by what comes next.
@@ -329,7 +329,12 @@ fn settle(libvirt: &Libvirt, uuid: Uuid) -> io::Result<()> {
     {
         return Ok(());
     }
-    for state in [SPENT, UNUSED, USED] {
+    // After a power cut these may be the guest's newest, and libvirt would make blank ones in their place.
+    // Only a verdict that is still to come may remove them.
+    if !start_blocker::has_note(uuid) {
+        remove_record(uuid, USED)?;
+    }
+    for state in [SPENT, UNUSED] {
         let files = files_in(uuid, state)?;
         files.iter().try_for_each(|file| file.set_aside(libvirt, uuid))?;
         if state == SPENT && !files.is_empty() {
@@ -340,10 +345,7 @@ fn settle(libvirt: &Libvirt, uuid: Uuid) -> io::Result<()> {
             change_record(uuid, state, SPARE)?;
             continue;
         }
-        // After a power cut, nothing tells whether the guest has run on these.
-        if state != USED {
-            files.iter().try_for_each(|file| file.discard(uuid))?;
-        }
+        files.iter().try_for_each(|file| file.discard(uuid))?;
         remove_record(uuid, state)?;
     }
     Ok(())

@@ -9,8 +9,7 @@ use super::script::Script;
 use super::*;
 
 fn start(script: &mut Script, hosts: &[&str], reboot: bool) {
-    let policy =
-        Policy { max_failures: Some(9), max_unavailable: Some(1), reboot, ..Policy::default() };
+    let policy = Policy { max_unavailable: Some(1), reboot, ..Policy::default() };
     let hosts = hosts.iter().map(|&name| name.into()).collect();
     script.fleet.start_rollout(StartRollout { hosts, policy }, script.now_ms).unwrap();
 }
@@ -49,9 +48,16 @@ fn change_leader(script: Script) -> Script {
     script
 }
 
+fn assert_is_blamed(script: &Script) {
+    let state = script.fleet.rollout_state();
+    let is_blamed =
+        matches!(state, Some(State::Paused { reason }) if reason.contains("may be bad"));
+    assert!(is_blamed, "{state:?}");
+}
+
 fn assert_relapsed(script: &Script) {
     let rollout = script.fleet.rollout().unwrap();
-    assert!(matches!(rollout.state, State::Paused { .. }), "{:?}", rollout.state);
+    assert_is_blamed(script);
     assert!(matches!(stage(script, "b"), Stage::Failed { .. }));
     assert_eq!(rollout.failures, 1);
     assert!(script.fleet.host("b").unwrap().cordoned);
@@ -72,6 +78,19 @@ fn a_reboot_fails_a_patched_host() {
             assert_relapsed(&script);
             assert_relapsed(&change_leader(script));
         }
+    }
+}
+
+#[test]
+fn a_relapse_counts_towards_the_operators_limit() {
+    for (limit, pauses) in [(0, true), (1, false)] {
+        let mut script = half_patched();
+        script.fleet.amend_rollout(|rollout| rollout.policy.max_failures = Some(limit)).unwrap();
+        b_says(&mut script, "third", 0, false);
+        script.step();
+        let rollout = script.fleet.rollout().unwrap();
+        assert!(matches!(stage(&script, "b"), Stage::Failed { .. }));
+        assert_eq!((rollout.failures, matches!(rollout.state, State::Paused { .. })), (1, pauses));
     }
 }
 
@@ -104,12 +123,13 @@ fn one_crash_beside_twenty_sound_hosts_is_chance() {
         script.add(&name);
         script.fleet.amend(&name, |intent| intent.rollout_step = Some(RolloutStep::Patched));
         script.says(&name, None, None);
+        script.fleet.amend_rollout(|rollout| rollout.hosts.extend([name])).unwrap();
     }
     b_says(&mut script, "third", 0, false);
     assert!(matches!(stage(&script, "b"), Stage::Failed { .. }));
     assert_eq!(script.fleet.rollout_state(), Some(&State::Running));
     script.reboots("h0");
-    assert!(matches!(script.fleet.rollout_state(), Some(State::Paused { .. })));
+    assert_is_blamed(&script);
 }
 
 #[test]

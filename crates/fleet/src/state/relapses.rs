@@ -149,7 +149,8 @@ impl Fleet {
         // The pause is saved first, or a leader that died in between would leave none.
         let _ = self.amend_rollout(|rollout| {
             rollout.relapses += 1;
-            if rollout.relapses > expected {
+            // An operator who gives a number has said how many hosts may fail.
+            if rollout.policy.max_failures.is_none() && rollout.relapses > expected {
                 let reason = format!("patched host `{name}` has failed, so the patch may be bad");
                 rollout.state = State::Paused { reason };
             }

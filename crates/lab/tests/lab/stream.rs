@@ -12,8 +12,7 @@ use crate::qemu::in_sandbox;
 /// The hosts have no `trust_peers` and no certificates for QEMU, and libvirt's ports are shut.
 fn start_hosts(suite: &str, options: Options) -> Result<Rig> {
     let options = Options { debian: vec![suite.into()], ..options };
-    let rig =
-        Rig::start_with(2, 10.0, options, |it| it.retain(|key, _| !key.contains("fallback")))?;
+    let rig = Rig::start_with(2, 10.0, options, |it| it.retain(|key, _| key != "trust_peers"))?;
     rig.run("b", "nft add table shut")?;
     rig.run("b", "nft add chain shut input { type filter hook input priority 0 ; }")?;
     rig.run("b", "nft add rule shut input tcp dport { 16509, 49152-49215 } tcp flags == syn drop")?;
