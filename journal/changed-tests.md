@@ -164,3 +164,18 @@ A second reader went through each changed, replaced or deleted script and test o
 | `proxy/soak.py`, `killed-in-prepare.sh`, `slow-link-after-a-fast-move.py drain` | An accepted abort binds, L20's test is back, and the drain must end. | Stricter. |
 
 The files soak's own corrections are in [its entry](files-soak.md#tenants-events). Their author is this reader, so nobody else has read them.
+
+## The first whole run on pinned cores
+
+Five of 2,662 tests failed at 4df14a72, in 22 minutes, beside a soak. Someone who made none of these changes has read them.
+
+| test | cause | now |
+| --- | --- | --- |
+| `a_destination_whose_daemons_die_in_precopy_deletes_no_tpm_state` | Since SS7, the agent removes a state that Prepare made. | The state is there beforehand, as a shared one is. As strict. |
+| `healthy-but-held.sh replaced` | A source that examines its disks under its job sees the replaced ISO, and refuses. | The ISO is replaced at Perform. The old moment is the case `early`, which demands that refusal. |
+| `xml_that_is_not_known_to_be_safe_still_needs_consent` | Its rig removed trust by the key's old name. | Mended. |
+| `a_run_outlasts_a_power_loss_…` | decant paused a rollout whose `--max-failures` allowed the crash. | Fixed in decant. |
+| `outsider/paused-postcopy.py` | `migration show` gave no answer, with 14 agents on one core. Its error was not kept, so starvation is a guess. | The scripts of `outsider` and `history` get four cores. |
+
+The reader found the destination's simulator laxer than the exhaustive model that it had replaced, on needless doubt and on a guest that could stay. That model is back, as `machine/evidence_model.rs`.
+The files' soak does not check that `vm resolve` removes a held source's variables and keys.

@@ -177,3 +177,18 @@ Each cell has the three turns in order.
 - **The wait does not explain the zeros.** The least disturbed run took 16.3 s. The warm-up of bea16fcc took 5.6 s, so the figure varies widely.
 - **The bound is the likely cause**, since it grows with the bytes that a path has carried, and zeros take few. It was not timed alone: the figures compare all 250 commits at once.
 - **No domain had a local disk, checkpoints or UEFI variables**, which are what 8e066ea8 and 64a9708b concern.
+
+## Lock first, guests' events and the destination's machine
+
+4df14a72 in turn with 4f8810de, on an otherwise idle virtual machine of 32 EPYC cores: `decant-lab bench drain --contents real --mover decant --repeats 1`. Every page was right in all eight runs.
+
+| | 4f8810de | 4df14a72 |
+| --- | --- | --- |
+| Drain, s | 7.53, 7.28, 7.24 | 7.75, 7.67, 7.62 |
+| Median pause, ms | 44.1, 48.2, 48.1 | 48.4, 55.7, 59.0 |
+| Worst pause, ms | 84.0, 60.9, 52.5 | 56.2, 69.8, 86.2 |
+| Lost work, s | 0.62, 0.52, 0.96 | 0.70, 0.78, 0.67 |
+| The warm-up's drain, s | 7.57 | 7.51, with 13 attempts for 12 moves |
+
+So the drain is about 5% slower, and the pause about 7 ms longer. No change was timed by itself. By reading, the pause has 11 calls to libvirt on the destination where it had 9,
+and the set-up examines the disks a second time and syncs a start blocker. The thirteenth attempt was not traced.

@@ -25,7 +25,7 @@ pub(crate) struct Evidence {
 }
 
 /// Why libvirt has ended a QEMU after Finish had begun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Ending {
     /// libvirt has given up the incoming migration, so Finish never took effect.
     Aborted,

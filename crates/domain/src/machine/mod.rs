@@ -6,6 +6,8 @@
 
 pub(crate) mod destination;
 mod evidence;
+#[cfg(test)]
+mod evidence_model;
 mod ledger;
 #[cfg(test)]
 mod simulator;

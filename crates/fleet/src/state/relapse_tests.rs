@@ -112,7 +112,7 @@ fn removing_a_silent_host_hides_no_relapse() {
     script.fleet.handle_unreachable("b", "no route");
     script.fleet.remove_host("b").unwrap();
     let rollout = script.fleet.rollout().unwrap();
-    assert!(matches!(rollout.state, State::Paused { .. }), "{:?}", rollout.state);
+    assert_is_blamed(&script);
     assert!(rollout.skipped[0].blocked_by.as_ref().unwrap().ends_with("1 (guest)"));
 }
 
