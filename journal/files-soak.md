@@ -95,3 +95,17 @@ Those 640 moves had 240 events, in 106 of the 110 pairs, and 315,000 confirmed w
 - It demanded a checkpoint that was made in a waiting QEMU which a fault then killed.
 - Its operator insisted on resuming a paused guest's held copy, though decant said to discard it.
 - Its operator did not rename a lost guest's variables and TPM state back, nor remove what a held move had left. Both steps are new since 4f8810de.
+
+## `make files-soak` on the release build
+
+Eight fresh seeds of 80 moves, at a load of about 50, with the product's code as at b21c3ee8. Five seeds passed. In the other three, five moves were wrong, and no write was lost. An earlier 640 moves, on debug builds, had all passed.
+
+| seed, move | what was wrong | the move |
+| --- | --- | --- |
+| 818329, 29 | The source keeps its renamed TPM state. | QEMU's stream, with `virsh desc` on the source at Confirm. |
+| 258333, 19 | The same. | The tenant restarted the guest on its destination in postcopy. The move ended with "could not have its definition locked: Is a directory", which looks like a bug of its own. |
+| 258333, 29 | The guest's host keeps a saved copy in `/var/lib/libvirt/decant/files`. | QEMU's stream, in the domain's second move. |
+| 691752, 74 | The same. | The proxy's stream, in its third. |
+| 258333, 76 | A checkpoint is broken. It looks like SS11. | |
+
+The first four are SS13 in the README. None has been traced, or has a test of its own.
