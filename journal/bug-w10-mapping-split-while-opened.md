@@ -14,3 +14,6 @@
 
 **Second reader.** Read it, and `make page-soak` lost no VM.
 With the fix taken out, its test fails.
+
+**A torn listing.** The test later failed by chance: a listing that was read during a split or a join did not show one mapping, and the region was refused. A refusal now counts only if the next listing is the same.
+Side by side on 24 threads, the test gave "2 FAIL 1198 ok" before, and "1200 ok" after.

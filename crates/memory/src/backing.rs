@@ -51,11 +51,18 @@ impl Backing {
             // A file is opened by its area's addresses, which change when the kernel splits or joins it.
             let mut found = Self::of(region, process, &maps);
             for _ in 0..MAX_LISTINGS {
-                match &found {
-                    Err(Error::System { cause, .. }) if cause.kind() == ErrorKind::NotFound => {}
+                let is_refused = match &found {
+                    Err(Error::System { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
+                        false
+                    }
+                    Err(Error::Unsupported { .. }) => true,
                     _ => break,
+                };
+                // A listing is not atomic, so a refusal counts only if the next listing is the same.
+                let last = std::mem::replace(&mut maps, list()?);
+                if is_refused && last == maps {
+                    break;
                 }
-                maps = list()?;
                 found = Self::of(region, process, &maps);
             }
             found.map(Some)
