@@ -11,10 +11,10 @@ use decant_libvirt::{Connection, Domain, PauseReason, State};
 use parking_lot::Mutex;
 use serde_json::json;
 
-use crate::disks::activation;
-use crate::disks::owners::{DiskOwner, KeptOwners};
 use crate::record::{Record, Side};
 use crate::shutdown::ShutdownWatch;
+use crate::storage::files::owners::{DiskOwner, KeptOwners};
+use crate::storage::images::activation;
 use crate::{Libvirt, definition, leases};
 use decant_vmm::{Attachment, Error, Process, RamLayout, Region};
 
@@ -229,14 +229,14 @@ impl DomainCopy {
         })
     }
 
-    /// Undoes what the end of either host's QEMU does to the [disks](crate::disks::owners).
+    /// Undoes what the end of either host's QEMU does to the [disks](crate::storage::files::owners).
     fn restore_disk_owners(&self) {
         let owners = self.record.lock().disk_owners.clone();
         DiskOwner::restore_all(&owners);
     }
 
     /// Once QEMU has ended: waits for libvirt to clean up, since it would refuse the next attempt until
-    /// then, and undoes what that does to the [disks](crate::disks::owners).
+    /// then, and undoes what that does to the [disks](crate::storage::files::owners).
     pub fn await_cleanup(&self) -> Result<(), Error> {
         let deadline = Instant::now() + CLEANUP_TIMEOUT;
         self.ask("be ended", |connection, domain| {

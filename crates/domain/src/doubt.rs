@@ -20,8 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::definition::Stamp;
 use crate::destination::fleeting::is_claimed;
-use crate::disks::state_copies::files_of;
-use crate::disks::{aside_definition, left_behind, state_copies};
+use crate::guest_state::state_copies;
+use crate::guest_state::state_copies::files_of;
+use crate::recovery::aside_definition;
+use crate::recovery::left_behind;
 use crate::start_blocker::{self, forget_note, managed_save_of, note_of, sync};
 use crate::{ArrivingDisks, Libvirt, with_room};
 

@@ -6,7 +6,7 @@
 use decant_libvirt::DomainXml;
 
 use crate::Libvirt;
-use crate::disks::inventory::Inventory;
+use crate::inventory::Inventory;
 
 /// How distributions and clouds name the bridges for guests, but for the number that follows.
 const NUMBERED_BRIDGES: [&str; 7] = ["br", "bridge", "virbr", "vmbr", "ovsbr", "cloudbr", "onebr"];

@@ -17,8 +17,8 @@ use crate::Libvirt;
 use crate::carrier::abilities::check_disk_reads;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::emulator::{major_version, probe};
-use crate::disks::inventory::{Inventory, own_log};
-use crate::disks::real_paths::Resolved;
+use crate::inventory::real_paths::Resolved;
+use crate::inventory::{Inventory, own_log};
 use decant_vmm::{Error, Process};
 
 /// Storage that hangs must not hide the host's other domains for long.

@@ -11,9 +11,9 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::definition::Stamp;
-use crate::disks::owners::DiskOwner;
-use crate::disks::proven_files::ProvenFiles;
 use crate::machine::Ledger;
+use crate::storage::files::owners::DiskOwner;
+use crate::storage::proven_files::ProvenFiles;
 use decant_vmm::Region;
 
 const ATTRIBUTE: &str = "trusted.decant.domain";

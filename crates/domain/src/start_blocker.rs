@@ -10,7 +10,7 @@ use std::{fs, io};
 use decant_libvirt::{Connection, Domain, Error, Uuid};
 use serde::de::DeserializeOwned;
 
-use crate::disks::own_files::sync_directory;
+use crate::storage::files::own_files::sync_directory;
 
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 

@@ -12,9 +12,9 @@ use decant_libvirt::{
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::{abilities, nesting};
-use crate::disks::open_images::{Recorder, has_hung_image};
-use crate::disks::owners::{KeptOwners, OwnersBeforePrepare};
+use crate::inventory::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
+use crate::storage::files::owners::{KeptOwners, OwnersBeforePrepare};
 use crate::traits::{Demands, FactFinder, HostFacts};
 use crate::workarounds::{definition_probe, interrupts, stuck_prepare};
 use crate::{Libvirt, STATUS_DIR, find_qemu, read_status, veto};

@@ -7,7 +7,7 @@ use decant_libvirt::files::Role;
 use decant_libvirt::vetting::Verdict;
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 
-use crate::disks::tpm_failure;
+use crate::guest_state::tpm_failure;
 use crate::workarounds::interrupts;
 use crate::{Libvirt, check_no_mapped_file, read_status};
 

@@ -19,7 +19,7 @@ use std::io::{self, Read};
 
 use decant_memory::{DirtyRun, PAGE_BYTES};
 
-use crate::disks::bitmaps::Bitmap;
+use crate::storage::images::bitmaps::Bitmap;
 
 const MAGIC_AND_VERSION: &[u8] = b"QEVM\0\0\0\x03";
 

@@ -19,10 +19,10 @@ use serde_json::json;
 use super::block_search;
 use super::layout::{check_small, find_small_block};
 use crate::copy::DomainCopy;
-use crate::disks::activation::activate_node;
-use crate::disks::flush::flush_node;
-use crate::disks::guest_state::{Fingerprint, fingerprint};
+use crate::guest_state::{Fingerprint, fingerprint};
 use crate::resume_blocker::give_file;
+use crate::storage::images::activation::activate_node;
+use crate::storage::images::flush::flush_node;
 
 type Trouble = Box<dyn std::error::Error>;
 

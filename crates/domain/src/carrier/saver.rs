@@ -16,9 +16,9 @@ use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
 use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
-use crate::disks::bitmap_storage::NodesWithBitmaps;
-use crate::disks::bitmaps::Bitmap;
-use crate::disks::flush::WritableDisks;
+use crate::storage::images::bitmap_storage::NodesWithBitmaps;
+use crate::storage::images::bitmaps::Bitmap;
+use crate::storage::images::flush::WritableDisks;
 use decant_vmm::attach::message::MAX_STATE_BYTES;
 use decant_vmm::{Attachment, Process, Region};
 

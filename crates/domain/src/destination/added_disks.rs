@@ -7,7 +7,7 @@ use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::storage::Storage;
 
-use crate::disks::descriptors::FileId;
+use crate::inventory::descriptors::FileId;
 
 /// The files that libvirt has added to the domain since it described it as `prepared_xml`.
 pub(super) fn since(

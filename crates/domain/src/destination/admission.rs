@@ -8,8 +8,8 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::Error;
 
-use crate::disks::arriving::ArrivingDisks;
 use crate::offer::{Accepted, Objection};
+use crate::storage::arriving::ArrivingDisks;
 use crate::workarounds::definition_probe;
 use crate::{Libvirt, check_for_bitmaps, definition};
 

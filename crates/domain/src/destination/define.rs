@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use super::fleeting::{self, Claim};
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
-use crate::disks::own_files::OwnFiles;
-use crate::disks::unwritten_variables;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
+use crate::recovery::unwritten_variables;
+use crate::storage::files::own_files::OwnFiles;
 use crate::workarounds::definition_probe;
 
 pub(super) struct Definer {

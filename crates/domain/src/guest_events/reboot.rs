@@ -7,7 +7,7 @@
 use decant_libvirt::{Connection, Domain, Error};
 
 use super::ports::Ports;
-use crate::disks::network::samples::before_samples;
+use crate::storage::network::samples::before_samples;
 
 /// Goes in the guest's state, before any samples. To libvirt it is part of a cookie, and says nothing.
 pub const NOTE: &str = "<?decant reboot?>";

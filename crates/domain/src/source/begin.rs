@@ -1,6 +1,6 @@
 //! How a domain's move begins at its source: the offer, libvirt's job, and the examination of its disks.
 //!
-//! A departure hands its guest over only on [premises](crate::disks::premises) that were found under its
+//! A departure hands its guest over only on [premises](crate::plan::premises) that were found under its
 //! own job, for its own QEMU. The functions here are the only way to give it any.
 
 use std::path::Path;
@@ -24,20 +24,20 @@ use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
-use crate::disks::activation;
-use crate::disks::error::DiskError;
-use crate::disks::examination::Examined;
-use crate::disks::left_behind::note_departure;
-use crate::disks::marking::Purpose;
-use crate::disks::mirror::Mirror;
-use crate::disks::network::samples::Sampler;
-use crate::disks::owners::DiskOwner;
-use crate::disks::plan::{DiskPlan, Order};
-use crate::disks::premises::Premises;
-use crate::disks::state_copies;
-use crate::disks::text;
+use crate::guest_state::state_copies;
 use crate::job::Job;
+use crate::plan::examination::Examined;
+use crate::plan::premises::Premises;
+use crate::plan::{DiskPlan, Order};
 use crate::record::{Pause, Record, Side};
+use crate::recovery::left_behind::note_departure;
+use crate::storage::error::DiskError;
+use crate::storage::files::owners::DiskOwner;
+use crate::storage::images::activation;
+use crate::storage::marking::Purpose;
+use crate::storage::mirror::Mirror;
+use crate::storage::network::samples::Sampler;
+use crate::storage::text;
 use crate::survey::has_long_job;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status, suspension, veto};
 

@@ -1,4 +1,4 @@
-//! What a source does only if it [mirrors local disks](crate::disks::mirror) beside the engine.
+//! What a source does only if it [mirrors local disks](crate::storage::mirror) beside the engine.
 
 use decant_vmm::{DiskMirror, Error, Invitation, MirrorFigures, MirrorLimits};
 

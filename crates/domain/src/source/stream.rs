@@ -13,12 +13,12 @@ use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
-use crate::disks::bitmap_storage::NodesWithBitmaps;
-use crate::disks::network::stream_watch::StreamWatch;
-use crate::disks::open_images::ImageWatch;
+use crate::inventory::open_images::ImageWatch;
 use crate::job::{JOB, Job};
 use crate::record::Pause;
 use crate::steps::{SEND, SEND_WITH_LATE_BAR};
+use crate::storage::images::bitmap_storage::NodesWithBitmaps;
+use crate::storage::network::stream_watch::StreamWatch;
 use crate::{read_status, resume_blocker};
 
 /// How often a stream that is to end is looked at.

@@ -10,10 +10,10 @@ use serde_json::json;
 
 use super::Departure;
 use crate::carrier::sockets::private_directory;
-use crate::disks::activation;
-use crate::disks::network::samples;
 use crate::record::Pause;
 use crate::resume_blocker;
+use crate::storage::images::activation;
+use crate::storage::network::samples;
 
 /// QEMU serves one client at a time, and a libvirtd that has just started may be that one.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);

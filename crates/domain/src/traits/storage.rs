@@ -11,7 +11,7 @@ use decant_api::traits::{FreeDisk, NeededDisk};
 use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 
-use crate::disks::space::spare_bytes;
+use crate::storage::copies::space::spare_bytes;
 
 /// How long a scan of the domains waits for a local file system.
 const TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,0 +1,252 @@
+//! A guest's UEFI variables and TPM state, which a move brings in its device state.
+//!
+//! QEMU and swtpm write them to the destination's files, but neither syncs them, and swtpm runs on from memory
+//! if its write fails. The source's libvirt deletes the TPM's state with the definition, and nothing can
+//! replace its keys. So the guest runs only once that state is written, and is defined only once it is synced.
+
+pub(crate) mod state_copies;
+pub(crate) mod tpm;
+pub(crate) mod tpm_failure;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use decant_libvirt::disks::Source;
+use decant_libvirt::{Domain, DomainXml, XmlView};
+use decant_vmm::disks::is_within;
+use decant_vmm::storage::{Stat, Storage};
+use rustix::fs::{FileType, OFlags};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::state_copies::files_of;
+use self::tpm::is_known_as_shared;
+use crate::Libvirt;
+use crate::plan::{Defined, Handling};
+use crate::storage::error::DiskError;
+use crate::storage::files::own_files::OwnFiles;
+
+/// The largest file of a guest's state, or log, that is read.
+const MAX_BYTES: u64 = 256 << 20;
+
+/// Where libvirt keeps the state of a domain whose XML names no other place.
+const LIBVIRT_DIRECTORY: &str = "/var/lib/libvirt";
+
+/// A file and the directories above it that libvirt may have made, as in `swtpm/UUID/tpm2/FILE`.
+const SYNCED_LEVELS: usize = 4;
+
+/// Tells one writing of a file from the next: its inode, and when it was modified.
+type Version = (u64, u64);
+
+/// The same for a file that is written in place: when it was modified, and a hash of its contents.
+pub(crate) type Fingerprint = (u64, u64);
+
+impl Libvirt {
+    /// The state that the `definition` has and the running domain lacks, as after `virsh create` of other
+    /// XML. No migration carries that, so it must be shared.
+    pub(crate) fn plan_defined_state(
+        &self,
+        live: &DomainXml<'_>,
+        definition: &DomainXml<'_>,
+    ) -> Result<Vec<Defined>, String> {
+        let (carried, mut shared) = (files_of(live), Vec::new());
+        for path in files_of(definition).into_iter().filter(|it| !carried.contains(it)) {
+            // Any other storage could hang, and the survey with it.
+            let is_yet_to_be_made =
+                || path.starts_with(LIBVIRT_DIRECTORY) && path.try_exists().is_ok_and(|it| !it);
+            if is_within(&path, &self.directories) {
+                let (source, handling) = (Source::File(path.clone()), Handling::Shared);
+                shared.push(Defined { source, path, handling, is_open_ended: false });
+            } else if !is_yet_to_be_made() {
+                return Err(format!(
+                    "in its definition, the TPM state or UEFI variables in {} would be left behind, \
+                     since the running domain does not have them; restart it as it is defined",
+                    path.display()
+                ));
+            }
+        }
+        Ok(shared)
+    }
+
+    /// On a source: the files of the running domain's state that no other host will write.
+    pub(crate) fn own_state(
+        &self,
+        storage: &Storage,
+        domain: &Domain,
+    ) -> Result<Vec<PathBuf>, decant_libvirt::Error> {
+        let mut files = files_of(&DomainXml::parse(&self.connect()?.xml(domain, XmlView::Live)?)?);
+        files.retain(|it| !is_within(it, &self.directories) && !is_known_as_shared(storage, it));
+        Ok(files)
+    }
+
+    /// On a destination, before Prepare: refuses a TPM's state that libvirt would destroy, and saves the
+    /// state of an earlier stay, which may be newer than the guest's own.
+    pub(crate) fn make_way_for_state(
+        &self,
+        domain: &Domain,
+        xml: &DomainXml<'_>,
+    ) -> Result<(), DiskError> {
+        let mut files = files_of(xml);
+        let shared_tpm = self.check_tpm(domain, xml)?.then(|| xml.tpm_state()).flatten();
+        files.retain(|it| Some(it) != shared_tpm.as_ref() && !is_within(it, &self.directories));
+        state_copies::note_arrival(self, domain.uuid, xml)?;
+        files.iter().try_for_each(|path| {
+            let saved = Storage::spawn().and_then(|storage| save_old_contents(&storage, path));
+            Ok(saved.map_err(|it| format!("cannot save what `{}` holds: {it}", path.display()))?)
+        })
+    }
+}
+
+/// The files that get a guest's UEFI variables and TPM state on a destination.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct GuestState {
+    /// The TPM's file, and what an earlier stay has left there.
+    tpm: Option<(PathBuf, Option<Version>)>,
+    /// In its place, for a TPM that has one file for all its state.
+    #[serde(default)]
+    single_tpm: Option<(PathBuf, Fingerprint)>,
+    /// Those that are not on the shared storage, where the source has written the same.
+    unshared: Vec<PathBuf>,
+    /// Of those, the files of the UEFI variables, as Prepare has left them.
+    #[serde(default)]
+    variables: Vec<(PathBuf, Fingerprint)>,
+    /// The same for [those that are not in flash](DomainXml::variable_store).
+    #[serde(default)]
+    store: Option<(PathBuf, Fingerprint)>,
+}
+
+impl GuestState {
+    /// Call it before the waiting QEMU gets any state.
+    pub fn expect(storage: &Storage, xml: &DomainXml<'_>, shared: &[PathBuf]) -> io::Result<Self> {
+        let mut unshared = Vec::from_iter(xml.state_files().into_iter().chain(xml.tpm_file()));
+        unshared.retain(|it| !is_within(it, shared));
+        let tpm = xml.tpm_file().map(|path| version(storage, &path).map(|old| (path, old)));
+        let single = xml.tpm_state().filter(|it| tpm.is_none() && !is_known_as_shared(storage, it));
+        let old = single.as_ref().map(|it| fingerprint(storage, it)).transpose()?;
+        let mut variables = Vec::new();
+        for path in xml.writable_flash().into_iter().filter_map(|it| it.path) {
+            if !is_within(&path, shared) {
+                variables.extend(fingerprint(storage, &path)?.map(|old| (path, old)));
+            }
+        }
+        let store = xml.variable_store().filter(|it| !is_within(it, shared));
+        let template = store.as_ref().map(|it| fingerprint(storage, it)).transpose()?;
+        Ok(Self {
+            store: store.zip(template.flatten()),
+            tpm: tpm.transpose()?,
+            single_tpm: single.zip(old.flatten()),
+            unshared,
+            variables,
+        })
+    }
+
+    /// Whether the guest has UEFI variables that are not on the shared storage.
+    pub fn has_own_variables(&self) -> bool {
+        !self.variables.is_empty()
+    }
+
+    /// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the
+    /// guest's own as that first runs.
+    pub fn lacks_variables(&self) -> io::Result<bool> {
+        self.variables.iter().try_fold(false, |lacks, (path, old)| {
+            Ok(lacks || fingerprint(&Storage::spawn()?, path)? == Some(*old))
+        })
+    }
+
+    /// Fails unless QEMU and swtpm have written the state that QEMU has loaded.
+    pub fn check_written(&self, storage: &Storage) -> Result<(), DiskError> {
+        if let Some((path, old)) = &self.store {
+            let is_whole = |json: &[u8]| serde_json::from_slice::<IgnoredAny>(json).is_ok();
+            if !read(storage, path)?
+                .is_some_and(|(stat, json)| stat.modified != old.0 && is_whole(&json))
+            {
+                return Err(DiskError::Refused(format!(
+                    "QEMU has not written the UEFI variables to `{}`; see whether that disk is full",
+                    path.display()
+                )));
+            }
+        }
+        let path = match (&self.tpm, &self.single_tpm) {
+            (Some((path, old)), _) if [None, *old].contains(&version(storage, path)?) => path,
+            (_, Some((path, old))) if fingerprint(storage, path)?.is_none_or(|it| it == *old) => {
+                path
+            }
+            _ => return Ok(()),
+        };
+        Err(DiskError::Refused(format!(
+            "swtpm has not written the TPM's state to `{}`; see whether that disk is full",
+            path.display()
+        )))
+    }
+
+    /// Makes the files, and their names, outlast a power cut.
+    pub fn sync(&self) -> Result<(), String> {
+        let mut paths = self.unshared.iter().flat_map(|it| it.ancestors().take(SYNCED_LEVELS));
+        paths.try_for_each(|path| match File::open(path).and_then(|it| it.sync_all()) {
+            // The second is of a file system that has nothing to sync, as `/dev` or a read-only root.
+            Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::EINVAL)) => Ok(()),
+            synced => synced.map_err(|error| format!("cannot sync {}: {error}", path.display())),
+        })
+    }
+}
+
+/// `None` if the file is missing or empty.
+fn version(storage: &Storage, path: &Path) -> io::Result<Option<Version>> {
+    match storage.find(path).and_then(|it| storage.stat(it)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        stat => stat.map(|it| (it.bytes > 0).then_some((it.inode, it.modified))),
+    }
+}
+
+/// `None` if the file is missing, or is no regular file.
+pub(crate) fn fingerprint(storage: &Storage, path: &Path) -> io::Result<Option<Fingerprint>> {
+    Ok(read(storage, path)?.map(|(stat, contents)| (stat.modified, xxh3_64(&contents))))
+}
+
+/// Keeps what a file holds, before libvirt overwrites or deletes it. `path` may be a directory of files,
+/// as a TPM's state is.
+pub(crate) fn save_old_contents(storage: &Storage, path: &Path) -> io::Result<()> {
+    let stat = storage.find(path).and_then(|it| storage.cached_stat(it));
+    if stat.is_ok_and(|it| it.kind == FileType::Directory) {
+        let mut files = std::fs::read_dir(path)?.flatten();
+        return files.try_for_each(|it| match it.file_type()?.is_file() {
+            true => save_old_contents(storage, &it.path()),
+            false => Ok(()),
+        });
+    }
+    if let Some((_, contents)) = read(storage, path)?
+        && contents.iter().any(|it| *it != 0)
+    {
+        let copy = OwnFiles::of_host().save_contents(&telling_name(path), &contents)?;
+        tracing::info!(?path, ?copy, "saved a file that libvirt is about to overwrite or delete");
+    }
+    Ok(())
+}
+
+/// Every TPM's file has the same name, and only the directories above it tell whose it is.
+fn telling_name(path: &Path) -> PathBuf {
+    match path.extension().is_some_and(|it| it == "permall") {
+        true => path.to_string_lossy().trim_start_matches('/').replace('/', "-").into(),
+        false => path.into(),
+    }
+}
+
+fn read(storage: &Storage, path: &Path) -> io::Result<Option<(Stat, Vec<u8>)>> {
+    let file = match storage.find(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    // Only the second gives the time, and only the first asks the file's server.
+    let stat = storage.stat(file).and_then(|_| storage.cached_stat(file))?;
+    let mut contents = Vec::new();
+    if stat.kind != FileType::RegularFile {
+        return Ok(None);
+    }
+    if stat.bytes > MAX_BYTES {
+        return Err(io::Error::other("it is too big; if nobody needs it, remove it"));
+    }
+    storage.copy(storage.open(file, OFlags::RDONLY)?, stat.bytes)?.read_to_end(&mut contents)?;
+    Ok(Some((stat, contents)))
+}

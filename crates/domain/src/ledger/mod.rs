@@ -1,0 +1,4 @@
+//! What a host records of its domains' moves.
+
+pub(crate) mod records;
+pub(crate) mod reserve;

@@ -1,0 +1,7 @@
+//! The files and devices into which a destination copies disks.
+
+pub(crate) mod config_drive;
+pub(crate) mod copy_targets;
+pub(crate) mod long_reads;
+pub(crate) mod occupant;
+pub(crate) mod space;

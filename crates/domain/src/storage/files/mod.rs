@@ -1,0 +1,6 @@
+//! Image files: the names that decant gives them, their owners and their labels.
+
+pub(crate) mod labels;
+pub(crate) mod own_files;
+pub(crate) mod owners;
+pub(crate) mod peer_writes;

@@ -1,0 +1,389 @@
+//! The source's part in the proof: it marks a domain's images, and says what the destination must find.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use decant_api::MigrationEngine;
+use decant_api::disks::{Expected, Image, Volume};
+use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
+use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
+use decant_vmm::disks::{Hashed, Marks, find_image, place_id};
+use decant_vmm::qemu::await_sleeping_requests;
+use decant_vmm::storage::Storage;
+
+use super::network::source::check_not_own;
+use super::text;
+use crate::inventory::descriptors::{Named, OpenFile, readable_files};
+use crate::inventory::open_images::check_not_swapped;
+use crate::inventory::real_paths::read_header;
+use crate::inventory::users::chain_below;
+use crate::plan::premises::{Premises, Subject};
+pub use crate::plan::purpose::Purpose;
+use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
+use crate::recovery::left_behind::Original;
+use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
+use crate::storage::images::qcow2::Header;
+use crate::storage::images::qemu_img;
+use crate::storage::images::qemu_img::Alone;
+use crate::{Libvirt, find_qemu};
+
+/// As long as the engine waits for a disk.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An image of this host's, and what the destination must find for it.
+#[derive(Debug)]
+pub(crate) struct Marked {
+    pub image: Image,
+    /// Its path here.
+    pub path: PathBuf,
+    pub handling: Handling,
+}
+
+impl Marked {
+    fn new(path: PathBuf, there: Source, handling: Handling, expected: Expected) -> Self {
+        let (named, volume) = match there {
+            Source::File(path) | Source::Device(path) => (path, None),
+            Source::Volume(pool, name) => (path.clone(), Some(Volume { pool, name })),
+        };
+        let image = Image { volume, ..Image::new(named, expected) };
+        Self { image, path, handling }
+    }
+}
+
+impl Libvirt {
+    /// On the source: marks the shared images, and says what the destination must find. No job is held,
+    /// so [`Departure::begin`](crate::Departure::begin) looks at all of it again.
+    pub fn mark_disks(
+        &self,
+        domain: &Domain,
+        carrier: Option<MigrationEngine>,
+        purpose: Purpose,
+    ) -> Result<(Premises, Marks, Vec<Image>), String> {
+        self.examine(domain, carrier, purpose, None)
+    }
+
+    /// Every check of a move's disks belongs here, so that it is made under the job too. `hashed` is what an
+    /// earlier examination has read.
+    pub(crate) fn examine(
+        &self,
+        domain: &Domain,
+        carrier: Option<MigrationEngine>,
+        purpose: Purpose,
+        hashed: Option<Vec<Hashed>>,
+    ) -> Result<(Premises, Marks, Vec<Image>), String> {
+        let mut libvirt = self.connect().map_err(text)?;
+        let subject = Subject::find(&mut libvirt, domain)?;
+        let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
+        plan.refusal.clone().map_or(Ok(()), Err)?;
+        plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
+        let (marks, mut marked) =
+            self.mark(&mut libvirt, domain, (&plan, carrier), purpose, hashed)?;
+        check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
+        marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
+        let originals = find_originals(self, domain, (&marks, &marked), Chooser::Decant);
+        let originals = originals.map_err(text)?;
+        if carrier == Some(MigrationEngine::Decant) {
+            self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
+        }
+        // Last, since QEMU would wait for storage that hangs, and the guest with it.
+        list_bitmaps(&mut libvirt, domain, &mut marked, purpose).map_err(text)?;
+        let images = Vec::from_iter(marked.into_iter().map(|marked| marked.image));
+        let (plan, hashed) =
+            (plan.measured(&mut libvirt, domain).map_err(text)?, marks.take_hashed());
+        let premises =
+            Premises { carrier, subject, plan, images: images.clone(), hashed, originals };
+        Ok((premises, marks, images))
+    }
+
+    /// Marks the images of a plan, and whatever other storage the domain's QEMU has open.
+    pub(crate) fn mark(
+        &self,
+        libvirt: &mut Connection,
+        domain: &Domain,
+        (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
+        purpose: Purpose,
+        hashed: Option<Vec<Hashed>>,
+    ) -> Result<(Marks, Vec<Marked>), String> {
+        check_not_swapped(libvirt, domain)?;
+        self.check_leaving_labels(libvirt, domain, plan)?;
+        let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
+        let marks = match hashed {
+            Some(hashed) => Marks::again(qemu.pid(), hashed),
+            None => Marks::new(qemu.pid()),
+        };
+        let (marks, mut marked) = (marks.map_err(text)?, Vec::new());
+        self.mark_tpms(&marks.storage, libvirt, domain)?;
+        let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;
+        let mut mark = |path: PathBuf, there, handling: Handling| {
+            let expected = match &handling {
+                Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
+                Handling::Compared => marks.hash(&path)?,
+                Handling::Copied { disk, format, is_top_only } => Expected::Vacant {
+                    format: format.clone(),
+                    bytes: libvirt.capacity(domain, &disk.target).map_err(text)?,
+                    thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only, carrier)
+                        .map_err(text)?,
+                    is_encrypted: disk.is_encrypted,
+                    original: mark_original(&marks, &path)?.map(Box::new),
+                    original_holds_data: find_image(&marks.storage, &path).is_ok_and(|(_, it)| {
+                        it.is_device() && Alone::new(&path, &disk.format, true).shows_data()
+                    }),
+                    base: None,
+                    is_flat: false,
+                    below: None,
+                    meets_own_definition: false,
+                },
+            };
+            marked.push(Marked::new(path, there, handling, expected));
+            Ok::<_, String>(())
+        };
+        for Located { path, there, handling, .. } in plan.images.iter().cloned() {
+            mark(path, there, handling)?;
+        }
+        for OpenFile { path, stat, is_writable, .. } in unlisted {
+            let source = if stat.is_device() { Source::Device } else { Source::File }(path.clone());
+            let handling = self.handle_unplanned(plan.chooser, &source, &path, is_writable);
+            let marked = handling.and_then(|it| mark(path, source, it));
+            marked.map_err(|why| {
+                format!(
+                    "its QEMU has a file open that its XML does not name: {why}; or if that is no \
+                     disk, list it in `vouched_servers`"
+                )
+            })?;
+        }
+        let copied = Vec::from_iter(plan.copied());
+        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied, purpose)? {
+            marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
+        }
+        for disk in &plan.network.defined {
+            let images = self.describe_defined(disk, qemu.pid());
+            for image in images.map_err(|why| format!("in its definition, {why}"))? {
+                marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
+            }
+        }
+        for defined in &plan.defined {
+            marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
+        }
+        for Marked { path, image, .. } in &marked {
+            if let Expected::Device { peers, .. } = &image.expected
+                && peers.iter().all(|it| !self.fails_over(it.address))
+            {
+                check_not_own(&path.display(), peers)?;
+            }
+        }
+        Ok((marks, marked))
+    }
+
+    /// For an image that only QEMU's descriptors or a header show. No migration copies it.
+    fn handle_unplanned(
+        &self,
+        chooser: Chooser,
+        source: &Source,
+        path: &Path,
+        is_written: bool,
+    ) -> Result<Handling, String> {
+        match (chooser, self.handling(source, path, is_written)) {
+            (Chooser::Caller, _) => Ok(Handling::for_caller(is_written)),
+            (_, Handling::Shared) => {
+                self.check_shared(path, is_device(source, path)).map(|()| Handling::Shared)
+            }
+            (_, handling) => Ok(handling),
+        }
+    }
+
+    /// The storage that the domain's QEMU has open, and that neither its XML nor an operator's word
+    /// accounts for. Each file comes once.
+    fn unlisted_storage(
+        &self,
+        storage: &Storage,
+        libvirt: &mut Connection,
+        (domain, pid): (&Domain, i32),
+    ) -> Result<Vec<OpenFile>, String> {
+        let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
+        let xml = DomainXml::parse(&xml).map_err(text)?;
+        let mut named = Named::other_than_disks(storage, &xml).map_err(text)?;
+        for source in libvirt.disks(domain, false).map_err(text)?.iter().flat_map(Disk::sources) {
+            let path = libvirt.path_of(source).map_err(text)?;
+            path.into_iter().try_for_each(|it| named.add(storage, it)).map_err(text)?;
+        }
+        let mut files = readable_files(storage, pid).map_err(text)?;
+        files.retain(|it| it.is_storage && !named.has(it) && !self.is_vouched_file(&xml, &it.path));
+        files.sort_by_key(|it| (it.path.clone(), !it.is_writable));
+        files.dedup_by(|it, earlier| it.stat.is_same(&earlier.stat));
+        Ok(files)
+    }
+
+    /// Marks an image of the definition's, and the backing files that libvirt would find below it.
+    fn mark_defined(
+        &self,
+        marks: &Marks,
+        chooser: Chooser,
+        top: &Defined,
+    ) -> Result<Vec<Marked>, String> {
+        let mut all = vec![(top.path.clone(), top.source.clone(), top.handling.clone())];
+        let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
+        for path in chain.transpose().map_err(text)?.into_iter().flatten() {
+            let source = Source::File(path.clone());
+            let handling = self.handle_unplanned(chooser, &source, &path, false);
+            all.push((path, source, handling.map_err(|it| format!("in its definition, {it}"))?));
+        }
+        let mut images = Vec::new();
+        for (path, source, handling) in all {
+            if let Some(expected) = marks.add_unopened(&path, handling == Handling::Compared)? {
+                let mut marked = Marked::new(path, source, handling, expected);
+                marked.image.only_defined = true;
+                images.push(marked);
+            }
+        }
+        Ok(images)
+    }
+}
+
+/// Says which bitmaps each shared image will have. For a move, it also sees to it that QEMU will store them.
+pub(crate) fn list_bitmaps(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    marked: &mut [Marked],
+    purpose: Purpose,
+) -> Result<(), decant_libvirt::Error> {
+    let disks = all_bitmaps(libvirt, domain)?;
+    if purpose == Purpose::Move && disks.iter().any(|it| !it.sound.is_empty()) {
+        prepare_to_store(libvirt, domain)?;
+    }
+    for DiskBitmaps { disk, sound, broken } in disks {
+        let path = disk.image.as_ref().map(|it| libvirt.path_of(it)).transpose()?.flatten();
+        let is_it = |it: &&mut Marked| match &it.image.expected {
+            Expected::Served(served) => served.is_top && served.target == disk.target,
+            _ => it.handling == Handling::Shared && Some(&it.path) == path.as_ref(),
+        };
+        if let Some(own) = marked.iter_mut().find(is_it) {
+            (own.image.bitmaps, own.image.broken_bitmaps) = (sound, broken);
+        }
+    }
+    Ok(())
+}
+
+/// Fails if a disk hangs or is locked by another. With QEMU's stream there is no later step at which
+/// to look, since QEMU decides when to pause.
+pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
+    await_sleeping_requests(pid, REQUEST_TIMEOUT)?;
+    match purpose {
+        Purpose::Move | Purpose::Recheck => keep_claims(pid).and_then(|()| check_locks(pid)),
+        Purpose::DryRun => check_locks_unclaimed(pid),
+    }
+}
+
+/// A disk is copied from QEMU's descriptor, so its path may since have come to mean another file, or none.
+fn mark_original(marks: &Marks, path: &Path) -> Result<Option<Expected>, String> {
+    marks.add(path).map(Some).or_else(|why| marks.add_unopened(path, false).map_err(|_| why))
+}
+
+/// A copy has only what the guest sees, and the old file is one that operators are told to remove.
+pub(crate) fn check_no_snapshot(
+    marks: &Marks,
+    Marked { path, handling, .. }: &Marked,
+) -> io::Result<()> {
+    if !matches!(handling, Handling::Copied { disk, .. } if disk.format == "qcow2" && disk.image.is_some())
+    {
+        return Ok(());
+    }
+    let header = read_header(&marks.storage, find_image(&marks.storage, path)?.0)?;
+    match Header(&header).has_snapshots() {
+        false => Ok(()),
+        true => Err(io::Error::other(format!(
+            "`{}` has internal snapshots, which no copy takes along; list them with \
+             `qemu-img snapshot -U -l`, and if nobody needs them, delete each with \
+             `virsh qemu-monitor-command NAME --hmp delvm TAG`",
+            path.display()
+        ))),
+    }
+}
+
+/// The files and devices that the copied disks will leave: those that QEMU has open. The
+/// guest's UEFI variables and TPM state are left too, unless they are shared.
+pub(crate) fn find_originals(
+    host: &Libvirt,
+    domain: &Domain,
+    (marks, marked): (&Marks, &[Marked]),
+    chooser: Chooser,
+) -> io::Result<Vec<Original>> {
+    let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
+    let qemu = find_qemu(domain)?.and_then(|it| it.identity().ok());
+    for Marked { path, image, .. } in marked {
+        if matches!(image.expected, Expected::Vacant { original: Some(_), .. }) {
+            let (file, stat) = find_image(&marks.storage, path)?;
+            if marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some() {
+                originals.push(Original {
+                    path: path.into(),
+                    place: place_id(&stat)?,
+                    is_callers,
+                    qemu: qemu.clone(),
+                    is_state: false,
+                });
+            }
+        }
+    }
+    for path in host.own_state(&marks.storage, domain).map_err(io::Error::other)? {
+        originals.push(Original {
+            path,
+            place: String::new(),
+            is_callers,
+            qemu: qemu.clone(),
+            is_state: true,
+        });
+    }
+    Ok(originals)
+}
+
+/// The space that a copy of the disk will take, if it stays thin.
+///
+/// Unless QEMU is told to detect zeros, an image with preallocated metadata arrives in full. So does
+/// a raw one before QEMU 10.1, unless holes may be punched in it.
+pub(crate) fn thin_bytes(
+    libvirt: &mut Connection,
+    (disk, path): (&Disk, &Path),
+    format: &str,
+    is_top_only: bool,
+    carrier: Option<MigrationEngine>,
+) -> Result<Option<u64>, decant_libvirt::Error> {
+    let (data, file) = (|| qemu_img::measure(path, &disk.format).ok(), || path.metadata().ok());
+    Ok(match (format, carrier == Some(MigrationEngine::Decant) || libvirt.can_detect_zeroes()?) {
+        ("qcow2", _) if is_top_only => file().map(|it| it.blocks() * 512),
+        ("qcow2", true) => data(),
+        ("qcow2", false) => data().zip(file()).map(|(data, file)| data.max(file.len())),
+        ("raw", true) if disk.discards => data(),
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host() -> Libvirt {
+        Libvirt { directories: vec!["/shared".into()], ..Libvirt::default() }
+    }
+
+    #[test]
+    fn a_backing_file_that_only_a_header_names_counts_too() {
+        let home = tempfile::tempdir().unwrap();
+        let [top, base] = ["top", "base"].map(|it| home.path().join(it));
+        let header = [b"QFI\xfb\0\0\0\x03", &20u64.to_be_bytes()[..], b"\0\0\0\x04base"].concat();
+        std::fs::write(&top, header).and_then(|()| std::fs::write(&base, "")).unwrap();
+        let source = Source::File(top.clone());
+        let top = Defined { source, path: top, handling: Handling::Shared, is_open_ended: true };
+        let marks = Marks::new(std::process::id().cast_signed()).unwrap();
+        assert!(
+            host()
+                .mark_defined(&marks, Chooser::Decant, &top)
+                .unwrap_err()
+                .contains("base is in neither")
+        );
+        let host = Libvirt { local_directories: vec![base], ..host() };
+        let images = host.mark_defined(&marks, Chooser::Decant, &top).unwrap();
+        assert!(matches!(images[1].image.expected, Expected::Identical { .. }));
+    }
+}
