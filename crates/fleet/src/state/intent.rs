@@ -14,7 +14,7 @@ use decant_api::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::last_words::{Silence, Testimony};
+use super::hosts::last_words::{Silence, Testimony};
 use super::{BootMark, Night};
 
 /// The whole content of the store.

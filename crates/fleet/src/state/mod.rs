@@ -5,90 +5,18 @@
 //! rests on that no agent could tell again, so a new `Fleet` carries on from any moment with the same
 //! answers.
 
-mod backoff;
-mod boots;
-#[cfg(test)]
-mod bounds_tests;
-mod calendar;
-#[cfg(test)]
-mod check_tests;
-mod checks;
-mod compute_host;
-mod consolidation;
-#[cfg(test)]
-mod domain_tests;
-mod downtime;
-mod drain;
-#[cfg(test)]
-mod end_tests;
-mod ends;
-mod event_recorder;
-mod history;
-mod hooks;
-mod host;
-#[cfg(test)]
-mod index_tests;
-mod installs;
+mod hosts;
 mod intent;
-mod last_words;
-mod liveness;
-#[cfg(test)]
-mod lying_host_tests;
-mod move_records;
+mod jobs;
 mod moves;
-mod names;
-mod new_vms;
-mod nights;
-mod nova;
-#[cfg(test)]
-mod nova_tests;
 mod old_store;
 mod orders;
-mod outcomes;
-mod overview;
-mod pace;
-mod paused_postcopy;
-mod quota;
-#[cfg(test)]
-mod random_tests;
-mod rebalance;
-#[cfg(test)]
-mod reboot_tests;
-mod reboots;
-mod registry;
-#[cfg(test)]
-mod relapse_tests;
-mod relapses;
-mod repairs;
-mod report;
 mod requests;
-mod retired;
-mod returns;
-mod rivals;
-mod rollout;
-#[cfg(test)]
-mod rollout_tests;
-mod rollout_view;
-mod rules;
-#[cfg(test)]
-mod script;
-mod shutdowns;
-mod silences;
 mod snapshot;
 #[cfg(test)]
-mod status_tests;
-mod stranded;
-#[cfg(test)]
-mod takeover_tests;
-#[cfg(test)]
 mod tests;
-mod transfers;
-mod validation;
-mod vanished;
-mod verdicts;
 mod views;
-mod vm_index;
-mod vm_list;
+mod vms;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -102,37 +30,37 @@ use indexmap::IndexMap;
 use rand::rngs::StdRng;
 
 use crate::planner::{self, PathRates, Plan, Refusals, Start};
-use backoff::Backoff;
-pub use boots::Boot;
-use boots::OpenBoot;
-pub use compute_host::{DISABLED_REASON, NovaServer, NovaService};
-use ends::ToldEnds;
-pub use event_recorder::EventRecorder;
-pub use hooks::{HookEnd, HookRun, Hooks};
-use host::HostRecord;
+pub use hosts::compute_host::{DISABLED_REASON, NovaServer, NovaService};
+pub use hosts::last_words::Silence;
+pub use hosts::nova::{LiveMigration, NotMoved, Survey, Switch};
+use hosts::record::HostRecord;
+pub(crate) use hosts::validation::make_printable;
 use intent::Changes;
 pub use intent::{
     Bookmark, Change, ConsolidationPart, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent,
     RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
-pub use last_words::Silence;
-use move_records::MoveRecords;
-use moves::MoveRecord;
-pub use names::Target;
-pub use nights::Night;
-pub use nova::{LiveMigration, NotMoved, Survey, Switch};
+pub use jobs::nights::Night;
+pub use jobs::rollout::hooks::{HookEnd, HookRun, Hooks};
+use jobs::rollout::pace::Curfew;
+pub use jobs::rollout::relapses::BootMark;
+use moves::backoff::Backoff;
+use moves::ends::ToldEnds;
+use moves::record::MoveRecord;
+use moves::records::MoveRecords;
+pub use moves::repairs::Repair;
 pub use orders::Order;
 pub(crate) use orders::ordered;
-use pace::Curfew;
-pub use relapses::BootMark;
-pub use repairs::Repair;
-pub use report::{MoveList, MoveSnapshot};
 pub use requests::Error;
-use rivals::Rivals;
 use snapshot::TraitSets;
-pub(crate) use validation::make_printable;
-use vm_index::VmIndex;
-pub use vm_list::{VmList, VmSnapshot};
+pub use views::event_recorder::EventRecorder;
+pub use views::report::{MoveList, MoveSnapshot};
+pub use views::vm_list::{VmList, VmSnapshot};
+pub use vms::boots::Boot;
+use vms::boots::OpenBoot;
+use vms::index::VmIndex;
+pub use vms::names::Target;
+use vms::rivals::Rivals;
 
 /// All that one controller knows.
 #[derive(Debug)]
@@ -143,7 +71,7 @@ pub struct Fleet {
     /// See [`Intent::vms`].
     registry: IndexMap<String, Vm>,
     index: VmIndex,
-    /// The keys of the entries that have [vanished], each with the time of the first step since.
+    /// The keys of the entries that have [vanished](vms::vanished), each with the time of the first step since.
     vanished: BTreeMap<String, Option<u64>>,
     /// See [`Intent::boots`].
     boots: BTreeMap<String, OpenBoot>,
@@ -156,7 +84,7 @@ pub struct Fleet {
     rivals: BTreeMap<String, Rivals>,
     rollout: Option<RolloutIntent>,
     rebalance: Option<RebalanceIntent>,
-    rebalancing: rebalance::Progress,
+    rebalancing: jobs::rebalance::Progress,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
     /// See [`Self::handle_repeated_claim`].
@@ -164,7 +92,7 @@ pub struct Fleet {
     hooks: Hooks,
     /// What the rollout's schedule allowed at the last step.
     curfew: Curfew,
-    watch: relapses::Watch,
+    watch: jobs::rollout::relapses::Watch,
     /// See [`Self::set_clock_offset`].
     clock_offset_ms: i64,
     /// See [`Self::note_time`].
@@ -175,7 +103,7 @@ pub struct Fleet {
     told_ends: ToldEnds,
     backoff: Backoff,
     /// See [`Self::use_nova`].
-    nova: Option<nova::Nova>,
+    nova: Option<hosts::nova::Nova>,
     /// Empty but in a rollout's dry run.
     pub(crate) refusals: Refusals,
     rates: PathRates,
@@ -205,7 +133,7 @@ impl Fleet {
                 .map(|(name, host)| (name, HostRecord::new(host)))
                 .collect(),
             index: VmIndex::of(&intent.vms),
-            vanished: (intent.vms.iter().filter(|(_, it)| vanished::has_vanished(it)))
+            vanished: (intent.vms.iter().filter(|(_, it)| vms::vanished::has_vanished(it)))
                 .map(|(key, _)| (key.clone(), None))
                 .collect(),
             registry: intent.vms.into_iter().collect(),
@@ -216,12 +144,12 @@ impl Fleet {
             rivals: BTreeMap::new(),
             rollout: intent.rollout,
             rebalance: intent.rebalance,
-            rebalancing: rebalance::Progress::default(),
+            rebalancing: jobs::rebalance::Progress::default(),
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             hooks: Hooks::default(),
             curfew: Curfew::default(),
-            watch: relapses::Watch::default(),
+            watch: jobs::rollout::relapses::Watch::default(),
             clock_offset_ms: 0,
             noted_ms: 0,
             due_hooks: Vec::new(),
@@ -292,7 +220,7 @@ impl Fleet {
 
     fn accept(&mut self, delta: &mut Delta, whole: bool) -> bool {
         let Some(host) = self.hosts.get(&delta.report.host) else { return false };
-        if let Err(error) = validation::validate(delta, host, whole, self.now_ms) {
+        if let Err(error) = hosts::validation::validate(delta, host, whole, self.now_ms) {
             self.handle_unreachable(
                 &delta.report.host,
                 format!("its report was rejected: {error}"),
@@ -311,7 +239,7 @@ impl Fleet {
         let name = report.host.clone();
         self.host_mut(&name).scanned_ms = report.scanned_us.map(|scanned_us| {
             let age_us = report.watermark.clock_us.saturating_sub(scanned_us);
-            self.now_ms.saturating_sub(age_us.saturating_add(rivals::REPORT_AGE_US) / 1000)
+            self.now_ms.saturating_sub(age_us.saturating_add(vms::rivals::REPORT_AGE_US) / 1000)
         });
         let is_same_boot = self.hosts[&name].last_boot_id() == Some(&report.boot_id);
         self.check_still_up(&report);
@@ -322,7 +250,7 @@ impl Fleet {
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
         }
-        if self.hosts[&name].is_patching() && report.vms.iter().any(names::is_alive) {
+        if self.hosts[&name].is_patching() && report.vms.iter().any(vms::names::is_alive) {
             self.amend(&name, |intent| intent.had_vms_since_handover = true);
         }
         report.vms.iter().for_each(|copy| self.register(copy));

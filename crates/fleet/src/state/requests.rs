@@ -7,9 +7,9 @@ use decant_api::controller::{AddHost, MigrateVm, ProposedMove, ResolveVm, StartV
 use decant_api::{MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState, word};
 use decant_trust::Principal;
 
-use super::names::{Target, either, is_alive, is_same_vm};
-use super::shutdowns::WAS_ASKED;
-use super::validation::{check_new_spec, check_parameters};
+use super::hosts::validation::{check_new_spec, check_parameters};
+use super::jobs::shutdowns::WAS_ASKED;
+use super::vms::names::{Target, either, is_alive, is_same_vm};
 use super::{Boot, Change, Fleet, HostIntent, HostRecord};
 use crate::planner::{self, Mobility};
 

@@ -7,9 +7,10 @@ use std::sync::{Arc, LazyLock};
 use decant_api::agent::Report;
 use decant_api::traits::{DomainNeeds, Names};
 
-use super::compute_host::is_novas;
-use super::shutdowns::WAS_ASKED;
-use super::{Fleet, HostRecord, rules};
+use super::hosts::compute_host::is_novas;
+use super::jobs::shutdowns::WAS_ASKED;
+use super::vms::rules;
+use super::{Fleet, HostRecord};
 use crate::planner::{self, Key, Mobility, Occupancy, Patch, Snapshot};
 
 /// How long a source may take to end its copy after a move, before that copy blocks a drain.

@@ -1,0 +1,174 @@
+//! The checks that a patched host must pass before it has VMs again.
+//!
+//! No result is stored. The host stays handed over until one leader has seen it pass, so a leader
+//! that dies in a check leaves the next to begin again.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use decant_api::agent::boot_of;
+use decant_api::rules::POOL_LABEL;
+
+use crate::planner::Service;
+use crate::state::hosts::record::Probation;
+use crate::state::{BootMark, Fleet, HostRecord, Order, RolloutStep, make_printable};
+
+/// The longest time between two runs of a host's checks.
+const INTERVAL_MS: u64 = 10_000;
+/// How many hosts may try a migration address. With only one, its own fault would fail the check.
+const PATH_TESTERS: usize = 3;
+
+impl Fleet {
+    /// The hosts that are to try a host's migration address: those of its pool that are on that
+    /// network, and next by name, so that the work is spread.
+    pub fn path_testers(&self, name: &str) -> Vec<String> {
+        let pool = self.hosts.get(name).and_then(|it| it.intent.labels.get(POOL_LABEL));
+        let can_tell = |it: &HostRecord| {
+            it.reachable
+                && it.service() != Service::Cordoned
+                && it.intent.migration_address.is_some()
+                && it.intent.labels.get(POOL_LABEL) == pool
+        };
+        let [after, before] = [(Excluded(name), Unbounded), (Unbounded, Excluded(name))]
+            .map(|names| self.hosts.range::<str, _>(names));
+        let testers = after.chain(before).filter(|(_, it)| can_tell(it));
+        testers.take(PATH_TESTERS).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// How many more hosts must return before the rest may be taken out.
+    pub(in crate::state) fn canaries_left(&self) -> usize {
+        let wanted = self.policy().checks.canaries;
+        let is_patched = |it: &&HostRecord| it.intent.rollout_step == Some(RolloutStep::Patched);
+        wanted - self.hosts.values().filter(is_patched).take(wanted).count()
+    }
+
+    /// For a host that is back from its patch: orders its checks, or acts on their result.
+    pub(super) fn advance_checks(&mut self, name: &str) -> Option<Order> {
+        let (now_ms, checks) = (self.now_ms, self.policy().checks.clone());
+        if self.hosts[name].has_passed_checks() {
+            self.return_once_restarted(name);
+            return None;
+        }
+        let hook = self.hooks.checks || self.rollout.as_ref()?.has_check_hook;
+        let host = self.host_mut(name);
+        let boot = boot_of(host.boot_id()?).to_owned();
+        let wrong_kernel = checks.kernel.as_ref().and_then(|it| wrong_kernel(host.kernel(), it));
+        let soak_ms = if host.intent.turn.is_canary { checks.min_ready_ms } else { 0 };
+        let by_nova =
+            host.compute.as_ref().and_then(|it| it.why_unhealthy(&boot)).map(String::from);
+        let probation = &mut host.probation;
+        let since_ms = *probation.since_ms.get_or_insert(now_ms);
+        let Some((checked_boot, failure)) = probation.result.take() else {
+            let is_due = now_ms >= probation.next_ms && !probation.is_checking;
+            probation.is_checking |= is_due;
+            return is_due.then(|| Order::Check {
+                host: name.into(),
+                boot,
+                doctor: checks.doctor,
+                hook,
+            });
+        };
+        let has_rebooted = checked_boot != boot
+            || probation.ready.as_ref().is_some_and(|(ready_boot, _)| *ready_boot != boot);
+        let reboot = has_rebooted.then(|| "it has rebooted again".to_owned());
+        probation.failure = wrong_kernel.or(reboot).or(failure).or(by_nova);
+        match probation.failure.clone() {
+            Some(why) if probation.ready.is_some() => self.fail_canary(name, &why),
+            Some(why) if now_ms.saturating_sub(since_ms) >= checks.timeout_ms => {
+                self.fail_checks(name, format!("it failed its checks: {why}"));
+            }
+            Some(_) => probation.next_ms = now_ms + INTERVAL_MS.min(checks.timeout_ms / 4),
+            None => {
+                let (_, ready_ms) = *probation.ready.get_or_insert((boot, now_ms));
+                probation.next_ms = now_ms + INTERVAL_MS.min(soak_ms / 4);
+                if now_ms.saturating_sub(ready_ms) >= soak_ms {
+                    probation.has_passed = true;
+                    self.return_once_restarted(name);
+                }
+            }
+        }
+        None
+    }
+
+    pub(in crate::state) fn note_check(
+        &mut self,
+        name: &str,
+        boot: &str,
+        mut failure: Option<String>,
+    ) {
+        failure.iter_mut().for_each(make_printable);
+        if let Some(HostRecord { probation, .. }) = self.hosts.get_mut(name)
+            && std::mem::take(&mut probation.is_checking)
+        {
+            probation.result = Some((boot.into(), failure));
+        }
+    }
+
+    pub(super) fn fail_canary(&mut self, name: &str, why: &str) {
+        self.fail_checks(name, format!("it passed its checks, and did not stay healthy: {why}"));
+    }
+
+    fn fail_checks(&mut self, name: &str, reason: String) {
+        self.patch_failed(name, reason);
+        let kernel = self.hosts[name].kernel().map(String::from);
+        self.amend(name, |it| it.turn.kernel_after = kernel);
+    }
+
+    /// The host stays out until then, so that a patch which keeps domains from starting does not spread.
+    fn return_once_restarted(&mut self, name: &str) {
+        let host = &self.hosts[name];
+        if host.unstarted().next().is_some() && !host.has_drain() && host.may_reboot().is_none() {
+            return;
+        }
+        let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
+        let boot_mark = host.report.as_ref().map(BootMark::of);
+        self.amend(name, |it| {
+            it.boot_mark = boot_mark;
+            it.set_cordon(it.cordoned && !it.cordoned_by_failure);
+            it.has_bad_patch = false;
+            (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);
+            (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);
+        });
+    }
+}
+
+fn wrong_kernel(kernel: Option<&str>, expected: &str) -> Option<String> {
+    match kernel {
+        Some(kernel) if kernel == expected => None,
+        Some(kernel) => Some(format!("it runs kernel {kernel}, not {expected}")),
+        None => Some("its agent does not report its kernel; upgrade decant there".into()),
+    }
+}
+
+impl HostRecord {
+    /// The host's boot, while it is back from its patch and being checked.
+    pub(in crate::state) fn checked_boot(&self) -> Option<&str> {
+        self.boot_id()
+            .map(boot_of)
+            .filter(|_| self.is_patching() && self.probation.since_ms.is_some())
+    }
+
+    /// Whether the host is out only until its shut-down domains run again.
+    pub(in crate::state) fn has_passed_checks(&self) -> bool {
+        let boot = self.probation.ready.as_ref().map(|(boot, _)| boot.as_str());
+        self.probation.has_passed && self.is_patching() && boot == self.boot_id().map(boot_of)
+    }
+}
+
+impl Probation {
+    /// Notes that the host cannot be checked now. A canary that so misses a check starts its time anew.
+    pub(super) fn note_wait(&mut self, now_ms: u64) {
+        if !self.has_passed && now_ms >= self.next_ms + INTERVAL_MS {
+            self.ready = None;
+        }
+    }
+
+    /// What the host waits for.
+    pub(super) fn explanation(&self) -> String {
+        match (&self.failure, &self.ready) {
+            (Some(why), _) => format!("its checks are repeated, since {why}"),
+            _ if self.has_passed => "the domains that were shut down are being started".into(),
+            (None, Some(_)) => "it has passed its checks, and as a canary must stay healthy".into(),
+            (None, None) => "it is being checked".into(),
+        }
+    }
+}
