@@ -66,6 +66,8 @@ else
     await 60 eval '! runs a web' || fail "the last page was not sent"
 fi
 await 60 runs $winner web || fail "it does not run on $winner"
+# After the resume the winner's own agent has QEMU rewrite the image's directory of bitmaps. It lists the guest once that is done.
+await 60 listed web " $winner  *running" || fail "$winner's agent does not end its move"
 guest $winner 'write -P 85 0 4M'
 before=$(cksum <"$image"); kill -CONT "${AGENT[$loser]}"
 is_alone() { [ -z "$(state $loser web)" ] && listed web "$winner .*running"; }
