@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine::Decant;
@@ -101,7 +100,7 @@ fn waits_for_lease(key: &str, restarts_agent: bool) {
         let held = table.relays[1].hold(Before(FINISH));
         let ticks = std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", "b"));
-            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let release = table.await_held(&held, "web")?;
             fcntl_lock(&lease, FlockOperation::NonBlockingLockExclusive)?;
             let ticks = guest.ticks();
             release.send(true).context("the relay has gone").and(ticks)

@@ -114,7 +114,7 @@ impl Table {
         let held = self.relays[usize::from(host == "b")].hold(moment);
         std::thread::scope(|scope| {
             scope.spawn(|| self.order(&guest.name, "b"));
-            act(held.recv_timeout(Duration::from_secs(120)).context("it never came")?)
+            act(self.await_held(&held, &guest.name)?)
         })
     }
 

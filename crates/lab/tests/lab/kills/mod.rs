@@ -15,6 +15,7 @@ mod versions;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -24,7 +25,7 @@ use decant_lab::libvirt::strikes::Side::{self, Destination, Source};
 use decant_lab::testbed::{Injected, Libvirtd, Options};
 use relay::Call::{Qmp, Remote};
 use relay::Moment::{self, After, Before};
-use relay::{Call, Relay};
+use relay::{Call, Relay, Release};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::qemu::in_sandbox;
@@ -296,9 +297,7 @@ impl Table {
         std::thread::scope(|scope| {
             // The order is answered only after the first steps, or not at all.
             scope.spawn(|| self.order(&name, to));
-            let release = held.recv_timeout(Duration::from_secs(120));
-            let release =
-                release.with_context(|| format!("it never came: {:?}", self.last_move(&name)))?;
+            let release = self.await_held(&held, &name)?;
             let killed = self.kill(&name, host)?;
             *kills += u32::from(killed.acted);
             release.send(*victim != Victim::Agent(side))?;
@@ -324,6 +323,12 @@ impl Table {
         guest.home = home;
         guest.check_at_rest(rig)?;
         Ok(Some(guest))
+    }
+
+    /// Waits until a relay holds a call of that domain's move.
+    fn await_held(&self, held: &Receiver<Release>, name: &str) -> Result<Release> {
+        let release = held.recv_timeout(Duration::from_secs(120));
+        release.with_context(|| format!("it never came: {:?}", self.last_move(name)))
     }
 
     fn last_move(&self, name: &str) -> Result<decant_api::Migration> {

@@ -2,7 +2,6 @@
 //! while its server answers.
 
 use std::fs;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine::{self, Decant, Libvirt};
@@ -88,7 +87,7 @@ fn move_until<T>(
     let held = table.relays[usize::from(host == "b")].hold(moment);
     std::thread::scope(|scope| {
         scope.spawn(|| table.order(&guest.name, "b"));
-        let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+        let release = table.await_held(&held, &guest.name)?;
         let outcome = meanwhile();
         release.send(true).context("the relay has gone").and(outcome)
     })

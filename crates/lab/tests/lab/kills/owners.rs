@@ -16,7 +16,7 @@ fn a_disk_keeps_its_owner_if_the_destinations_libvirtd_dies_in_prepare() {
         let held = table.relays[1].hold(After(PREPARE));
         std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", "b"));
-            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let release = table.await_held(&held, "web")?;
             let killed = table.kill("web", |_| "b")?;
             release.send(false)?;
             (killed.heal)()
@@ -64,7 +64,7 @@ fn strike_before_the_resume(
         let held = table.relays[1].hold(Before(RESUME));
         std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", "b"));
-            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let release = table.await_held(&held, "web")?;
             strike(&table, &disk)?;
             anyhow::Ok(release.send(true)?)
         })?;

@@ -6,7 +6,7 @@ use decant_lab::libvirt::Rig;
 use decant_lab::libvirt::strikes::Side::{Destination, Source};
 use decant_lab::testbed::Options;
 
-use super::{After, Duration, Guest, Libvirtd, RESUME, Stage, Table, Victim, in_sandbox, steps};
+use super::{After, Guest, Libvirtd, RESUME, Stage, Table, Victim, in_sandbox, steps};
 
 struct Paused {
     guest: Guest,
@@ -72,7 +72,7 @@ pub(super) fn outlives(victim: Victim, options: Options) -> Result<()> {
         let held = table.relays[usize::from(host(side) == "b")].hold(moment);
         std::thread::scope(|scope| {
             scope.spawn(|| table.order("web", to));
-            let release = held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+            let release = table.await_held(&held, "web")?;
             let killed = table.kill("web", host)?;
             release.send(victim != Victim::Agent(side))?;
             (killed.heal)()

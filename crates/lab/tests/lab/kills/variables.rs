@@ -15,8 +15,7 @@ fn assert_variables_need_no_agent_under(suite: &str) {
             let held = table.relays[usize::from(to == "b")].hold(After(FINISH));
             std::thread::scope(|scope| {
                 scope.spawn(|| table.order("web", to));
-                let release =
-                    held.recv_timeout(Duration::from_secs(120)).context("it never came")?;
+                let release = table.await_held(&held, "web")?;
                 let killed = table.kill("web", |_| to)?;
                 release.send(false)?;
                 rig.virsh(to, "resume web")?;
