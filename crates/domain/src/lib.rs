@@ -97,6 +97,8 @@ pub const ALIGN_LIBRARY: &str = "/var/lib/libvirt/decant/align.so";
 pub struct Libvirt {
     /// Whether the agent may put a userfaultfd into a running QEMU, which the engine needs.
     pub inject: bool,
+    /// Whether the engine may carry a domain whose QEMU cannot show it a `virsh domjobabort`.
+    pub allow_unseen_aborts: bool,
     /// Storage that every host sees at the same path.
     pub directories: Vec<PathBuf>,
     /// Those of them that the operator knows to be shared, where nothing can prove it.
@@ -136,6 +138,10 @@ impl Default for Libvirt {
             // running QEMU. Turn it on if the host's policy allows that (docs/security.md). See
             // journal/injection.md.
             inject: false,
+            // Gains the engine, as `inject` does, for a QEMU that lacks the trace backend `log`. Off
+            // because `virsh domjobabort` then succeeds, and the move goes on. Turn it on if moves are
+            // cancelled only through decant or its proxy. See journal/bug-ss8-abort-says-done.md.
+            allow_unseen_aborts: false,
             // Lets domains with shared disks move; the gain was not measured. Empty because a peer
             // may name files there. List the storage that all hosts mount. See
             // journal/bug-l4-source-gets-any-file.md.

@@ -453,6 +453,11 @@ impl Libvirt {
         if let Some(refusal) = abilities::refusal(connection, domain, &live)? {
             return Ok(Some(refusal));
         }
+        if !self.allow_unseen_aborts
+            && let Some(refusal) = abilities::why_aborts_are_unseen(connection, domain)?
+        {
+            return Ok(Some(refusal));
+        }
         if live.uses_kvm()
             && let Some(refusal) = nesting::refusal(connection, domain)?
         {

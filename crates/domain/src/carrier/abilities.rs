@@ -25,6 +25,25 @@ pub fn refusal(
     Ok(check_disk_reads(version["qemu"]["major"].as_u64().unwrap_or(u64::MAX), xml).err())
 }
 
+/// Why the engine would not see a `virsh domjobabort`, if so. libvirt accepts that, and only
+/// [QEMU's log](crate::guest_events::watch) shows it. QEMU's own stream heeds it.
+pub fn why_aborts_are_unseen(
+    connection: &mut Connection,
+    domain: &Domain,
+) -> Result<Option<String>, Error> {
+    let question = json!({ "command-line": "help log" });
+    let items = match connection.qmp(domain, "human-monitor-command", question) {
+        Err(Error::Monitor(_)) => Value::Null,
+        items => items?,
+    };
+    let can_log = items.as_str().is_some_and(|items| items.contains("trace:PATTERN"));
+    Ok((!can_log).then(|| {
+        "its QEMU was built without the trace backend `log`, so decant's engine would ignore \
+         `virsh domjobabort`; to accept that, set `allow_unseen_aborts`"
+            .into()
+    }))
+}
+
 /// The engine waits for reads that write RAM untracked, in ways that QEMU does not promise. A QEMU that
 /// broke them would corrupt its guest with no error. A destination refuses such a QEMU too, since
 /// the guest could not leave it as it came.
