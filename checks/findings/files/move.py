@@ -98,7 +98,7 @@ class Move:
         self.restart(ending)
         judge_bystanders(bystanders, digests([Path(it) for it in bystanders]))
         # A guest that has died may have its only variables or keys in a saved file.
-        if ending != "died" and not self.outcome.was_held:
+        if ending != "died":
             self.check_state_files()
         self.clear_up()
         return ending
@@ -379,5 +379,3 @@ class Move:
             self.namesakes_files[0].unlink()
         for host in self.hosts.values():
             host.sh(f"rm -rf {IMAGES}/*.decant-old-* /var/lib/libvirt/decant/files/*")
-            if self.outcome.was_held:
-                host.sh(f"rm -f {self.domain.variables}.decant-old-* {self.domain.tpm}.decant-old-*")

@@ -4,7 +4,8 @@
     failed          not on the destination of a move that has failed
     shared          still there, if the hosts share the variables' directory unknown to decant
     power-cut       out of another domain's reach while the source is in doubt, and gone once the controller has told it
-    lost-power      still in place on a destination that has lost power after Finish, since they may be the newest
+    lost-power      still in place on a destination that has lost power after Finish, since they may be the newest, and gone once the source is resumed
+    edited          not on a source whose definition was edited after the pause
     ownerless       the doctor lists those that an earlier release has left
 """
 
@@ -21,6 +22,17 @@ from rig import CONFIRM, FINISH, RESUME, W, sh, wait
 
 def boot(host):
     return Domain("web", host, Pick(), by_stream=WAY == "proxy-stream")
+
+
+def start_fleet():
+    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
+    a, b = hosts = [Host("a"), Host("b")]
+    prepare_storage(hosts)
+    for host in hosts:
+        host.serve()
+    controller, web = start_controller(hosts), boot(a)
+    wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    return a, b, controller, web
 
 
 def move(web, to):
@@ -76,13 +88,7 @@ def shared():
 
 
 def power_cut():
-    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
-    a, b = hosts = [Host("a"), Host("b")]
-    prepare_storage(hosts)
-    for host in hosts:
-        host.serve()
-    controller, confirms, web = start_controller(hosts), threading.Event(), boot(a)
-    wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    (a, b, controller, web), confirms = start_fleet(), threading.Event()
     a.sync()
     a.on_call = lambda procedure: procedure == CONFIRM and (confirms.set(), threading.Event().wait())
     sh(f"{DECANT} vm migrate web --to b --no-wait")
@@ -101,13 +107,7 @@ def power_cut():
 
 
 def lost_power():
-    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
-    a, b = hosts = [Host("a"), Host("b")]
-    prepare_storage(hosts)
-    for host in hosts:
-        host.serve()
-    controller, resumes, web = start_controller(hosts), threading.Event(), boot(a)
-    wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    (a, b, controller, web), resumes = start_fleet(), threading.Event()
     b.on_call = lambda procedure: procedure == RESUME and (resumes.set(), threading.Event().wait())
     sh(f"{DECANT} vm migrate web --to b --no-wait")
     assert resumes.wait(90), "Resume never came"
@@ -122,7 +122,22 @@ def lost_power():
     b.revive()
     # The agent sees to such files at each scan, and scans every 5 s.
     has_changed = wait(lambda: web.state_files(b) != before, 15)
-    return [f"the destination has {web.state_files(b)}, not {before}"] * bool(has_changed)
+    if has_changed:
+        return [f"the destination has {web.state_files(b)}, not {before}"]
+    controller.send_signal(signal.SIGCONT)
+    wait(lambda: "resumed" in sh(f"{DECANT} vm resolve web --resume", check=False), 90, "the source to be resumed")
+    return left_on(b, web) + restart(web)
+
+
+def edited():
+    (a, b, _, web), edits = start_fleet(), []
+    a.sh("virsh dumpxml --inactive web | sed 's|</name>|&<title>edited</title>|' >/run/edited.xml")
+    # Only a define that comes after the pause, and before the definition is locked, is accepted and outlasts the move.
+    b.on_call = lambda procedure: procedure == FINISH and edits.append(a.virsh("define /run/edited.xml"))
+    assert "completed" in sh(f"{DECANT} vm migrate web --to b") and edits, "it has not moved with an edit"
+    web.host, left = b, left_on(a, web)
+    kept = a.sh("grep -l edited /var/lib/libvirt/decant/files/web.xml.* 2>/dev/null", check=False)
+    return left + ["the edit is lost"] * (not kept) + restart(web)
 
 
 def ownerless():

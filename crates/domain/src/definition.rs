@@ -125,14 +125,24 @@ fn pin_file(domain: &Domain) -> PathBuf {
 /// the last look at the [`Stamp`] is accepted and then removed. libvirt writes a draft and renames it,
 /// which fails if a directory has the draft's name. That holds while the agent is down, too.
 pub fn lock(domain: &Domain) -> Result<(), Error> {
-    let draft = draft_of(domain);
     // Then nothing will be removed, and a define that is under way could rename the directory.
-    if Stamp::of(domain)? == Stamp::Absent || draft.is_dir() {
+    if Stamp::of(domain)? == Stamp::Absent {
         return Ok(());
     }
-    // A draft is left by a libvirtd that died, or is of a define that will now fail.
-    let locked = unless_missing(fs::remove_file(&draft)).and_then(|()| fs::create_dir(&draft));
+    let locked = replace_with_directory(&draft_of(domain));
     locked.map_err(|error| Error::failed("have its definition locked", error))
+}
+
+/// A draft is left by a libvirtd that died, or is of a define that will now fail. Another define may make
+/// a new one at any moment, and another thread the directory.
+fn replace_with_directory(draft: &Path) -> io::Result<()> {
+    loop {
+        match unless_missing(fs::remove_file(draft)).and_then(|()| fs::create_dir(draft)) {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Undoes [`lock`].
@@ -419,4 +429,20 @@ fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
 
 fn xml_file(directory: &str, domain: &Domain) -> PathBuf {
     Path::new(directory).join(format!("{}.xml", domain.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_replaces_a_draft_and_may_find_another_threads() {
+        let directory = tempfile::tempdir().unwrap();
+        let draft = directory.path().join("web.xml.new");
+        fs::write(&draft, "<domain").unwrap();
+        for _ in 0..2 {
+            replace_with_directory(&draft).unwrap();
+            assert!(draft.is_dir());
+        }
+    }
 }

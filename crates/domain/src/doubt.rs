@@ -5,7 +5,8 @@
 //! blocker that has a note. The note goes when the guest is seen to run here, when it is proven never to
 //! have, or when the source or an operator says what became of the source's copy.
 //!
-//! A note is synced whenever the definition that it guards can outlast a power cut.
+//! A note is synced whenever what it guards can outlast a power cut: a definition, or the guest's UEFI
+//! variables and TPM keys, which only a verdict may remove.
 //! See `journal/bug-so7-resumed-source-leaves-a-copy.md`.
 
 use std::io;
@@ -79,7 +80,8 @@ impl Doubt {
         let note = serde_json::to_string(self)?;
         forget_note(&domain);
         with_room(|| symlink(&note, note_of(&domain)))?;
-        if is_defined(&domain)? { sync(&domain) } else { Ok(()) }
+        let is_lasting = is_defined(&domain)? || state_copies::has_arrived(domain.uuid);
+        if is_lasting { sync(&domain) } else { Ok(()) }
     }
 
     /// Whether the domain has a QEMU here, as while its move is under way.
@@ -131,15 +133,15 @@ impl Libvirt {
         sync(&domain)
     }
 
-    /// Drops the notes that need no verdict: the domain has no definition here, as after a power cut, or
-    /// it runs here, or its move is among those that `never_ran`.
+    /// Drops the notes that need no verdict: the domain has no definition here, as after a power cut, and
+    /// no state that may be its newest; or it runs here, or its move is among those that `never_ran`.
     pub fn drop_idle_doubts(&self, never_ran: impl Fn(MigrationId) -> bool) -> io::Result<()> {
         let _lock = LOCK.lock();
         for doubt in open() {
             let domain = doubt.domain()?;
             let state = self.connect().and_then(|mut connection| connection.state(&domain));
             let is_unknown = state.as_ref().is_err_and(decant_libvirt::Error::is_no_domain);
-            if is_unknown && !is_defined(&domain)?
+            if is_unknown && !is_defined(&domain)? && !state_copies::may_be_newest(domain.uuid)
                 || matches!(state, Ok(State::Running))
                 || never_ran(doubt.id)
             {

@@ -169,8 +169,8 @@ pub fn tidy(libvirt: Libvirt, id: MigrationId, is_elsewhere: bool) {
                     definition::set_autostart(&mut connection, &domain, false)?;
                 }
             } else if !asked.is_some_and(|it| it.keeps_definition) {
-                let is_gone = definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
-                if is_gone && !is_arrival {
+                definition::undefine_inactive(&mut connection, &domain, Some(stamp))?;
+                if !is_arrival && !connection.active_domains()?.contains(&domain) {
                     libvirt.set_aside_disks(&domain);
                 }
             }

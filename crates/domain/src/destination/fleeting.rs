@@ -23,6 +23,10 @@ const ROOM: &str = "decant-room";
 /// The domains of this agent's [`Claim`]s.
 static CLAIMED: Mutex<Vec<Uuid>> = Mutex::new(Vec::new());
 
+/// Held while a definition is put on the disk. If its guest is destroyed just then, the move's end does so
+/// too, and the slower of the two would find its files gone.
+static SAVING: Mutex<()> = Mutex::new(());
+
 /// Keeps [`clear_up`] from a domain that a move will see to.
 pub(super) struct Claim(Uuid);
 
@@ -72,6 +76,7 @@ pub(super) fn is_fleeting(domain: &Domain) -> bool {
 
 /// Puts a fleeting definition on the disk, and leaves any other as it is.
 pub(super) fn make_lasting(domain: &Domain) -> io::Result<()> {
+    let _saving = SAVING.lock();
     if is_fleeting(domain) {
         // The definition must not outlast its blocker, nor the blocker its verdict.
         start_blocker::sync(domain)?;

@@ -240,7 +240,7 @@ pub(crate) fn put_back(uuid: Uuid) -> io::Result<()> {
     files_in(uuid, LEFT)?.iter().try_for_each(StateFile::put_back)
 }
 
-/// The move has completed, and the domain's definition is gone.
+/// The move has completed, and its destination has taken the definition.
 pub(crate) fn note_completion(uuid: Uuid) -> io::Result<()> {
     let _lock = LOCK.lock();
     change_record(uuid, LEFT, SPENT)
@@ -277,6 +277,16 @@ pub(crate) fn conclude_arrival(uuid: Uuid, may_have_run: bool) -> io::Result<()>
     }
 }
 
+/// Whether a move to this host has made files of the guest's state, and has yet to see to them.
+pub(crate) fn has_arrived(uuid: Uuid) -> bool {
+    find(uuid, UNUSED).is_some() || may_be_newest(uuid)
+}
+
+/// Whether the guest may have run on those files. Only its source can then tell if they are stale.
+pub(crate) fn may_be_newest(uuid: Uuid) -> bool {
+    find(uuid, USED).is_some()
+}
+
 /// What is set aside for guests that are not known to have their state elsewhere.
 pub(crate) fn in_doubt() -> impl Iterator<Item = PathBuf> {
     let files = all_records(LEFT).flat_map(|(_, record)| read::<StateFile>(&record)).flatten();
@@ -307,10 +317,12 @@ impl Libvirt {
 }
 
 /// Removes the copies that no move and no guest needs. With none, it asks nothing of libvirt.
-pub(crate) fn settle_all(libvirt: &Libvirt) -> io::Result<()> {
+/// A domain that `is_leaving` may yet lose the definition that names its files.
+pub(crate) fn settle_all(libvirt: &Libvirt, is_leaving: impl Fn(Uuid) -> bool) -> io::Result<()> {
     let (_lock, mut outcome) = (LOCK.lock(), Ok(()));
     for (uuid, _) in [SPENT, UNUSED, USED].into_iter().flat_map(all_records) {
-        if !is_reserved(uuid) && !fleeting::is_claimed(&Domain { name: String::new(), uuid }) {
+        let is_arriving = fleeting::is_claimed(&Domain { name: String::new(), uuid });
+        if !is_reserved(uuid) && !is_arriving && !is_leaving(uuid) {
             outcome = outcome.and(settle(libvirt, uuid));
         }
     }

@@ -174,7 +174,8 @@ pub fn files_in_doubt() -> Vec<PathBuf> {
 }
 
 impl Libvirt {
-    /// Call it once a domain has left for good, and its definition is gone. It may be repeated.
+    /// Call it once a domain has left for good with its definition, and has no QEMU here. A definition that
+    /// was edited meanwhile is set aside too, if it names those files. It may be repeated.
     /// What cannot be done now is left to [`Self::tidy_disks`].
     pub fn set_aside_disks(&self, domain: &Domain) {
         match note_handover(domain, true).and_then(|()| state_copies::note_completion(domain.uuid))
@@ -219,7 +220,7 @@ impl Libvirt {
             .and(self.find_missing(&own))
             .and(put_back_owed())
             .and(snapshots::sweep(self))
-            .and(state_copies::settle_all(self))
+            .and(state_copies::settle_all(self, |uuid| find(uuid, GONE).is_some()))
             .and(unwritten_variables::settle_all(self))
             .and(start_blocker::lower_all(self, |it| {
                 is_claimed(it)
