@@ -101,10 +101,6 @@ impl DomainCopy {
         self.record.lock().side
     }
 
-    pub fn set_side(&self, side: Side) -> Result<(), Error> {
-        self.change(|record| Record { side, ..record })
-    }
-
     pub fn record(&self) -> Record {
         self.record.lock().clone()
     }
@@ -227,6 +223,27 @@ impl DomainCopy {
             self.restore_disk_owners();
             activation::activate(connection, &self.domain)
         })
+    }
+
+    /// As [`activation::forestall_abort`], on a source whose move has failed. The other host's QEMU may be
+    /// ending, and its libvirt giving the disks to root, which this waits out.
+    pub fn take_disks_back(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<(), decant_libvirt::Error> {
+        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        let is_needed = activation::may_abort(connection, &self.domain)?;
+        while is_needed && Instant::now() < deadline {
+            match activation::activate_each(connection, &self.domain) {
+                Err(decant_libvirt::Error::Monitor(why)) => {
+                    tracing::debug!(why, "cannot activate its disks")
+                }
+                outcome => return outcome,
+            }
+            self.restore_disk_owners();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
     }
 
     /// Undoes what the end of either host's QEMU does to the [disks](crate::storage::files::owners).

@@ -35,7 +35,6 @@ pub mod resume_blocker;
 mod shutdown;
 mod source;
 mod start_blocker;
-mod steps;
 mod storage;
 mod survey;
 pub mod suspended;
@@ -61,7 +60,6 @@ pub use crate::destination::Arrival;
 pub use crate::inventory::file_conflicts::{Reservation, check_no_mapped_file, overwritten_files};
 pub use crate::inventory::local_files::LocalFiles;
 pub use crate::inventory::open_images::ImageWatch;
-pub use crate::job::{end_old_copy, resume_old_copy};
 pub use crate::ledger::reserve::with_room;
 pub use crate::metadata::BELONGINGS_EXTENSION;
 pub use crate::plan::examination::Examined;
@@ -75,7 +73,6 @@ pub use crate::storage::arriving::{ArrivingDisks, check_for_bitmaps};
 pub use crate::storage::error::DiskError;
 pub use crate::storage::files::own_files::{SetAside, set_aside_files};
 pub use crate::storage::files::owners::DiskOwner;
-pub use crate::storage::images::bitmap_storage::spares::mark_all_dirty;
 pub use crate::storage::marking::Purpose;
 pub use crate::storage::proven_files::ProvenFiles;
 pub use crate::survey::{Activity, Found, Survey};
@@ -187,6 +184,12 @@ pub trait Mover: Vmm {
     /// Hands the domain back to libvirt once the engine has finished with it. This fails while
     /// libvirtd is away, and must then be repeated.
     fn conclude(&self, end: End) -> Result<(), Error>;
+
+    /// Resumes a held copy at an operator's word, or ends it. Its definition stays, since that may be the
+    /// only one.
+    fn resolve(&self, resumes: bool) -> Result<(), Error> {
+        self.conclude(if resumes { End::Runs } else { End::Dead })
+    }
 
     /// Whether a QEMU that ended under an earlier agent still has something to tell the handover: that
     /// it never ran the guest, or that the guest has left it whole.

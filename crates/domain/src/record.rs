@@ -14,7 +14,8 @@ use crate::definition::Stamp;
 use crate::machine::Ledger;
 use crate::storage::files::owners::DiskOwner;
 use crate::storage::proven_files::ProvenFiles;
-use decant_vmm::Region;
+use decant_libvirt::Domain;
+use decant_vmm::{Error, Process, Region};
 
 const ATTRIBUTE: &str = "trusted.decant.domain";
 /// The kernel's limit.
@@ -103,6 +104,33 @@ pub enum Pause {
 }
 
 impl Record {
+    /// A source's, for a domain that is not tracked and has nothing to put back.
+    pub(crate) fn of_source(domain: &Domain, qemu: &Process, pause: Pause) -> Result<Self, Error> {
+        Ok(Self {
+            name: domain.name.clone(),
+            uuid: domain.uuid.to_string(),
+            process: qemu.identity().map_err(|_| Error::Exited)?,
+            regions: Vec::new(),
+            autostart: false,
+            disk_owners: Vec::new(),
+            mirrored_disks: 0,
+            keeps_definition: false,
+            stamp: None,
+            stamp_to_replace: None,
+            is_settled: false,
+            is_defined: false,
+            has_resumed: false,
+            log_at_finish: None,
+            max_downtime_ms: None,
+            is_sealed: false,
+            replaced_definition: None,
+            proven: None,
+            stays_paused: false,
+            is_suspended: false,
+            side: Side::Source(pause),
+        })
+    }
+
     /// A destination's, as its machine sees it.
     pub(crate) fn ledger(&self) -> Ledger {
         Ledger {

@@ -55,7 +55,7 @@ pub(crate) fn follows_stream(connection: &mut Connection, domain: &Domain) -> Re
     Ok((number("major"), number("minor")) > (Some(10), Some(0)))
 }
 
-/// Raises the blocker in a QEMU that has sent its guest. [`check_sent`] must follow.
+/// Raises the blocker in a QEMU that has sent its guest. Someone may have resumed it just before.
 pub(crate) fn raise_after_stream(
     connection: &mut Connection,
     domain: &Domain,
@@ -63,14 +63,6 @@ pub(crate) fn raise_after_stream(
     let mut node = blocker();
     node["active"] = false.into();
     connection.qmp(domain, "blockdev-add", node).map(drop)
-}
-
-/// Fails unless QEMU has sent its guest, and has not run it since.
-pub(crate) fn check_sent(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    match connection.qmp(domain, "query-status", json!({}))?["status"].as_str() {
-        Some("postmigrate") => Ok(()),
-        status => Err(Error::Monitor(format!("it is {} after its stream", status.unwrap_or("?")))),
-    }
 }
 
 fn blocker() -> Value {

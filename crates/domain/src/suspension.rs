@@ -7,10 +7,10 @@
 use std::fs;
 
 use decant_api::proxy::{FORCED_BY_CALLER, forced_marker};
-use decant_libvirt::{Domain, DomainXml, PauseReason, State};
-use decant_vmm::Error;
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
+use serde_json::json;
 
-use crate::copy::DomainCopy;
+use crate::guest_events::log::Log;
 use crate::read_status;
 
 /// Begins the state of QEMU's stream, which is Perform's cookie.
@@ -18,23 +18,18 @@ const COMMENT: &[u8] = b"<!--decant:suspended-->";
 /// The engine's state ends with a description that QEMU skips, after its length.
 const DESCRIPTIONS: [&[u8]; 2] = [b"\0\0\0\x02{}", b"\0\0\0\x12{\"suspended\":true}"];
 
+/// The trace point of the command that sets trace points.
+const LOG_MARK: &str = "qmp_exit_trace_event_set_state";
+
 /// Call it as a move begins. A cloud lets nobody else suspend a guest that it moves.
 pub(crate) fn begin(domain: &Domain, xml: &DomainXml<'_>) -> std::io::Result<()> {
     end(domain);
     xml.cloud().map_or(Ok(()), |_| fs::write(forced_marker(domain.uuid), ""))
 }
 
-/// For a guest that stays: undoes a suspend by which its caller meant to force the move through. If the
-/// move's job had gone with its agent by then, libvirt has taken that for any user's.
-pub(crate) fn undo_force(copy: &DomainCopy) -> Result<(), Error> {
-    let marker = fs::read_to_string(forced_marker(copy.domain.uuid));
-    if copy.stays_paused() || !marker.is_ok_and(|text| text == FORCED_BY_CALLER) {
-        return Ok(());
-    }
-    copy.ask("resume", |connection, domain| match connection.state(domain)? {
-        State::Paused(PauseReason::User) => connection.resume(domain),
-        _ => Ok(()),
-    })
+/// Whether the move's own caller has suspended the guest, to force the move through.
+pub(crate) fn is_forced_by_caller(domain: &Domain) -> bool {
+    fs::read_to_string(forced_marker(domain.uuid)).is_ok_and(|text| text == FORCED_BY_CALLER)
 }
 
 pub(crate) fn end(domain: &Domain) {
@@ -56,6 +51,40 @@ pub(crate) fn is_forced(domain: &Domain) -> bool {
     forced_marker(domain.uuid).exists()
 }
 
+/// Has QEMU log each `stop` and `cont`, or no longer. Its own stream needs no `stop`, so one in that stream is
+/// a suspend's. The log outlives libvirtd and the agent. A QEMU without the trace backend `log` writes nothing.
+pub(crate) fn log_stops(
+    connection: &mut Connection,
+    domain: &Domain,
+    is_on: bool,
+) -> Result<(), Error> {
+    for (name, enable) in [(LOG_MARK, true), ("qmp_enter_????", is_on)] {
+        let trace = json!({ "name": name, "enable": enable, "ignore-unavailable": true });
+        match connection.qmp(domain, "trace-event-set-state", trace) {
+            Ok(_) | Err(Error::Monitor(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// Whether someone has suspended the guest since [`log_stops`], and nobody but libvirt has resumed it.
+pub(crate) fn is_logged(domain: &Domain) -> bool {
+    has_suspend(&Log::from_start(domain).new_lines())
+}
+
+fn has_suspend(log: &[String]) -> bool {
+    let is_mark = |line: &String| line.contains(LOG_MARK) || line.contains(": starting up ");
+    let lines = log.rsplit(is_mark).next().unwrap_or_default().iter();
+    let word_of = |line: &String| {
+        ["_enter_stop", "_cancel", "_enter_cont"].into_iter().find(|word| line.contains(word))
+    };
+    let mut words = Vec::from_iter(lines.filter_map(word_of));
+    words.dedup_by(|next, last| next == last && *next == "_cancel");
+    // libvirt cancels a stream that has failed, and then resumes its guest.
+    !words.is_empty() && ["_enter_stop", "_cancel", "_enter_cont", "_cancel"].starts_with(&words)
+}
+
 /// Marks the state of a guest that is to stay paused, in a way that QEMU and libvirt ignore.
 pub(crate) fn mark(state: &[u8], is_streamed: bool) -> Vec<u8> {
     match state.strip_suffix(DESCRIPTIONS[0]).filter(|_| !is_streamed) {
@@ -66,4 +95,21 @@ pub(crate) fn mark(state: &[u8], is_streamed: bool) -> Vec<u8> {
 
 pub(crate) fn is_marked(state: &[u8], is_streamed: bool) -> bool {
     if is_streamed { state.starts_with(COMMENT) } else { state.ends_with(DESCRIPTIONS[1]) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_failed_stream_may_have_undone_a_logged_suspend() {
+        let (stop, cont, cancel) = ("qmp_enter_stop {}", "qmp_enter_cont {}", "migration_cancel");
+        let shows =
+            |lines: &[&str]| has_suspend(&Vec::from_iter(lines.iter().map(ToString::to_string)));
+        assert!(shows(&[cont, LOG_MARK, stop]) && shows(&[LOG_MARK, stop, cancel, cancel, cont]));
+        assert!(!shows(&[stop, LOG_MARK]), "it is of an earlier move");
+        assert!(!shows(&[LOG_MARK, stop, cont]), "its owner has resumed it");
+        assert!(!shows(&[LOG_MARK, cancel, stop, cont]), "the stream was over");
+        assert!(!shows(&[LOG_MARK, stop, cancel, cont, stop, cont]));
+    }
 }

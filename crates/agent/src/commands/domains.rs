@@ -4,13 +4,12 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing, Resolve};
+use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing};
 use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::definition::Stamp;
 use decant_domain::doubt::Doubt;
 use decant_domain::{
-    Arrival, Chooser, Departure, End, Libvirt, Mover, Survey, definition, end_old_copy,
-    resume_old_copy, suspended, unfinished, workarounds::interrupts,
+    Arrival, Chooser, Departure, Libvirt, Mover, Survey, definition, suspended, unfinished,
 };
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
@@ -360,33 +359,6 @@ impl Agent {
         is_source: bool,
     ) -> Migration {
         self.follow(name, DomainMove::follow(moving, mover, is_source, self.changes.clone()))
-    }
-
-    /// Resumes or ends a held domain. Its definition stays if it may be the only one.
-    pub(super) fn resolve_domain(&self, entry: &Entry, resolve: Resolve) -> Result<(), Problem> {
-        let resume = resolve.resume;
-        let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
-        if resume {
-            decant_domain::mark_all_dirty(libvirt, &domain).map_err(internal)?;
-        }
-        let mover = self.host.lock().mover(&entry.spec.name);
-        if let Some(mover) = mover {
-            return mover.conclude(if resume { End::Runs } else { End::Dead }).map_err(internal);
-        }
-        // The record of the move that left it paused is lost, or is of release 0.1.
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let outcome = match (connection.state(&domain).map_err(internal)?, resume) {
-            (decant_libvirt::State::Paused(_), true) => resume_old_copy(libvirt, &domain)
-                .and_then(|()| interrupts::repeat(&mut connection, &domain)),
-            (decant_libvirt::State::Paused(_), false) => end_old_copy(libvirt, &domain),
-            (_, true) => Ok(()),
-            (_, false) => return Err(RequestError::NotHeld(domain.name).into()),
-        };
-        outcome.map_err(internal)?;
-        match entry.attempt.and_then(|id| self.former_moves.unfinished(id)) {
-            Some(former) if resume => former.keep(&mut connection).map_err(internal),
-            _ => definition::unlock(&domain).map_err(internal),
-        }
     }
 
     /// Sees to the definition that a move left behind when its QEMU ended here, if it left one.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use decant_api::Problem;
 use decant_api::agent::Resolve;
+use decant_domain::{Departure, Mover};
 use decant_libvirt::State;
 use decant_threads::BACKGROUND;
 use decant_vmm::Kind;
@@ -42,10 +43,12 @@ impl Agent {
             return Err(RequestError::NotHeld(name.into()).into());
         }
         if entry.kind == Kind::Libvirt && !entry.has_failed() {
-            self.resolve_domain(&entry, resolve)?;
-        }
-        if entry.kind == Kind::Libvirt && !entry.has_failed() && !resolve.is_elsewhere {
-            entry.attempt.into_iter().for_each(|id| self.keep_verdict(id, false));
+            let mover = self.mover_of_held(&entry)?.ok_or(RequestError::NotHeld(name.into()))?;
+            mover.resolve(false).map_err(internal)?;
+            entry
+                .attempt
+                .filter(|_| !resolve.is_elsewhere)
+                .inspect(|&id| self.keep_verdict(id, false));
         }
         // A held copy is paused, so it does no harm until it is killed in the background.
         self.fresh_host().discard(name);
@@ -96,11 +99,34 @@ impl Agent {
         drop(host);
         match guest {
             Some(guest) if !is_domain => guest.vmm.resume().map_err(internal)?,
-            _ => self.resolve_domain(entry, resolve)?,
+            _ => self.resume_domain(entry)?,
         }
         entry.attempt.into_iter().filter(|_| is_domain).for_each(|id| self.keep_verdict(id, true));
         self.fresh_host().resumed(name);
         Ok(())
+    }
+
+    fn resume_domain(&self, entry: &Entry) -> Result<(), Problem> {
+        self.mover_of_held(entry)?.map_or(Ok(()), |mover| mover.resolve(true)).map_err(internal)?;
+        let Some(former) = entry.attempt.and_then(|id| self.former_moves.unfinished(id)) else {
+            return Ok(());
+        };
+        former.keep(&mut self.libvirt()?.connect().map_err(internal)?).map_err(internal)
+    }
+
+    /// `None` if the move's record is lost, and the domain is not paused.
+    fn mover_of_held(&self, entry: &Entry) -> Result<Option<Arc<dyn Mover>>, Problem> {
+        let name = &entry.spec.name;
+        if let Some(mover) = self.host.lock().mover(name) {
+            return Ok(Some(mover));
+        }
+        let (libvirt, domain) = (self.libvirt()?, handle_of(&entry.spec)?);
+        let state = libvirt.connect().and_then(|mut connection| connection.state(&domain));
+        if !matches!(state.map_err(internal)?, State::Paused(_)) {
+            return Ok(None);
+        }
+        let file = self.host.lock().vm_dir(name).expect("an entry has a directory").ram.clone();
+        Ok(Some(Departure::adopt(libvirt, &domain, &file).map_err(internal)?))
     }
 
     fn resuming(&self) -> Vec<String> {
@@ -126,15 +152,8 @@ impl Agent {
         let runs = match guest {
             Some(guest) if guest.is_only_copy(entry.epoch) => true,
             _ if entry.kind == Kind::Libvirt => {
-                let mut connection = self.libvirt()?.connect().map_err(internal)?;
-                match connection.state(&handle_of(&entry.spec)?).map_err(internal)? {
-                    State::Paused(_) => false,
-                    // A held copy that has ended is past resuming, and only needs its files back.
-                    State::Running | State::Asleep | State::Crashed | State::ShutOff { .. } => true,
-                    state @ (State::ShuttingDown | State::Unknown(_)) => {
-                        return Err(internal(format!("libvirt's state for it is {state:?}")));
-                    }
-                }
+                let mover = self.mover_of_held(entry)?;
+                mover.map_or(Ok(true), |mover| mover.settle_resume()).map_err(internal)?
             }
             Some(guest) => guest.vmm.settle_resume().map_err(internal)?,
             None => false,

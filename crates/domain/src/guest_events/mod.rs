@@ -13,7 +13,7 @@
 //! The [`watchdog`] is held while pages are missing. See `journal/guest-events.md`.
 
 pub mod arrival;
-mod log;
+pub mod log;
 mod ports;
 pub mod reboot;
 pub mod stop;

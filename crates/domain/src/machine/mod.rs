@@ -2,7 +2,6 @@
 //!
 //! Each side has one `next`, from its [`Ledger`], what the host shows and the last call's answer to the next
 //! call. A runner makes that call, and so does the simulator, against a fake libvirtd.
-//! So far only the [`destination`] is here: `journal/one-ledger-one-machine.md` has the steps that remain.
 
 pub(crate) mod destination;
 mod evidence;
@@ -11,6 +10,7 @@ mod evidence_model;
 mod ledger;
 #[cfg(test)]
 mod simulator;
+pub(crate) mod source;
 
 pub(crate) use self::evidence::{Ending, Evidence};
 pub(crate) use self::ledger::{Entry, Ledger};

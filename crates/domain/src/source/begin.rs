@@ -14,22 +14,25 @@ use decant_api::stream::Stream;
 use decant_libvirt::PauseReason::User;
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Domain, DomainXml, Parameter, State, XmlView, flags};
-use decant_vmm::disks::{Hashed, Marks};
+use decant_vmm::disks::Marks;
 use decant_vmm::qemu::vcpu_threads;
 use decant_vmm::{Error, Process};
 use serde_json::json;
 
+use super::runner::{Caller, Trouble};
+use super::stream::Sending;
 use super::{Departure, Disks, is_migrating_out};
 use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::guest_state::state_copies;
-use crate::job::Job;
+use crate::job::{self, JOB, Job};
+use crate::machine::source::{Answer, Call, Facts, Goal, Ledger, Question, Refusal};
 use crate::plan::examination::Examined;
 use crate::plan::premises::Premises;
 use crate::plan::{DiskPlan, Order};
-use crate::record::{Pause, Record, Side};
+use crate::record::{Pause, Record};
 use crate::recovery::left_behind::note_departure;
 use crate::storage::error::DiskError;
 use crate::storage::files::owners::DiskOwner;
@@ -37,6 +40,7 @@ use crate::storage::images::activation;
 use crate::storage::marking::Purpose;
 use crate::storage::mirror::Mirror;
 use crate::storage::network::samples::Sampler;
+use crate::storage::network::source::ServerWatch;
 use crate::storage::text;
 use crate::survey::has_long_job;
 use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status, suspension, veto};
@@ -53,11 +57,10 @@ impl Departure {
         domain: &Domain,
         stream: Stream,
     ) -> Result<Offer, Error> {
-        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
         let offer = Self::offer_by(libvirt, domain, Some(stream))?;
         // One that only the definition has would be left behind.
         for xml in offer.definition.iter().chain([&offer.xml]) {
-            let xml = DomainXml::parse(xml).map_err(|it| failed(&it))?;
+            let xml = DomainXml::parse(xml).map_err(failed)?;
             check_no_mapped_file(&xml).map_err(cannot_carry)?;
         }
         Ok(offer)
@@ -68,14 +71,13 @@ impl Departure {
         domain: &Domain,
         stream: Option<Stream>,
     ) -> Result<Offer, Error> {
-        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
-        let mut connection = libvirt.connect().map_err(|it| failed(&it))?;
+        let mut connection = libvirt.connect().map_err(failed)?;
         // This Begin would wait for that job, and hold up every other call on the domain meanwhile.
         if read_status(domain).is_ok_and(|it| has_long_job(&it) && !is_migrating_out(&it)) {
-            return Err(failed(&"libvirt has another job on it; see `virsh domjobinfo`"));
+            return Err(failed("libvirt has another job on it; see `virsh domjobinfo`"));
         }
         let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
-        unguarded.map_err(|it| failed(&it))?.map_err(|it| failed(&it))?;
+        unguarded.map_err(failed)?.map_err(failed)?;
         let mut ask = || {
             let (parameters, flags) = arguments_of(stream.as_ref());
             let begun = connection.begin_with(domain, &parameters, flags)?;
@@ -99,7 +101,7 @@ impl Departure {
         ask().map_err(|error| match error {
             // Only the engine's search for the guest's RAM asks QEMU.
             decant_libvirt::Error::Monitor(_) => cannot_carry(error),
-            _ => failed(&error),
+            _ => failed(error),
         })
     }
 
@@ -111,11 +113,9 @@ impl Departure {
         premises: Premises,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
-        let (departure, premises) = Self::open(libvirt, offer, None, file, |domain, qemu| {
-            premises.check_qemu(qemu)?;
-            premises.confirm(libvirt, domain)
-        })?;
-        let relied = departure.rely_on(premises).map_err(unproven);
+        let (departure, premises) = Opening::open(libvirt, offer, None, Some(premises), file)?;
+        let relied =
+            departure.rely_on(premises.expect("they were examined again")).map_err(unproven);
         // Another thread may drop the departure last, and the job must be over before the caller hears.
         relied.inspect_err(|_| _ = departure.conclude(End::Runs)).map(|()| departure)
     }
@@ -128,8 +128,7 @@ impl Departure {
         copies: &Copies,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
-        Self::open(libvirt, offer, Some(copies), file, |_, _| Ok(()))
-            .map(|(departure, ())| departure)
+        Opening::open(libvirt, offer, Some(copies), None, file).map(|(departure, _)| departure)
     }
 
     /// [`Libvirt::mark_disks`] under the job, for a call that copies no disk.
@@ -164,126 +163,207 @@ impl Departure {
         *self.hashed.lock() = Some(premises.hashed);
         Ok(())
     }
+}
 
-    /// In the pause: fails if a file of which the destination has a copy has been written to, which the
-    /// job cannot prevent.
-    pub(super) fn check_hashed(&self) -> Result<(), Error> {
-        let failed = |why| Error::failed("hand its disks over", why);
-        let hashed = self.hashed.lock();
-        let hashed = hashed.as_ref().ok_or_else(|| failed(text(DiskError::Unproven)))?;
-        hashed.iter().try_for_each(Hashed::check).map_err(failed)
+/// Makes the calls of [`Goal::Begin`], before there is a [`Departure`].
+struct Opening<'a> {
+    libvirt: &'a Libvirt,
+    offer: &'a Offer,
+    xml: DomainXml<'a>,
+    copies: Option<&'a Copies>,
+    file: &'a Path,
+    domain: Domain,
+    qemu: Process,
+    premises: Option<Premises>,
+    job: Option<Job>,
+    /// The domain's XML as Begin has given it.
+    begun: String,
+    mirrored: Vec<Disk>,
+    departure: Option<Departure>,
+}
+
+impl<'a> Opening<'a> {
+    /// Opens the job for the domain that was offered, unless it or its `premises` have changed since.
+    fn open(
+        libvirt: &'a Libvirt,
+        offer: &'a Offer,
+        copies: Option<&'a Copies>,
+        premises: Option<Premises>,
+        file: &'a Path,
+    ) -> Result<(Arc<Departure>, Option<Premises>), Error> {
+        let xml = DomainXml::parse(&offer.xml).map_err(failed)?;
+        let domain = xml.domain().map_err(failed)?;
+        let qemu = find_qemu(&domain).map_err(failed)?.ok_or(Error::Exited)?;
+        suspension::begin(&domain, &xml).map_err(failed)?;
+        let (name, goal) = (domain.name.clone(), Goal::Begin { was_examined: premises.is_some() });
+        let (job, begun, mirrored, departure) = Default::default();
+        let mut this = Self {
+            libvirt,
+            offer,
+            xml,
+            copies,
+            file,
+            domain,
+            qemu,
+            premises,
+            job,
+            begun,
+            mirrored,
+            departure,
+        };
+        this.run(&name, goal).map_err(|trouble| match trouble {
+            Trouble::Worded(error) => error,
+            Trouble::Refused(Refusal::Restarted) => unproven(trouble.to_string()),
+            _ => failed(trouble),
+        })?;
+        Ok((this.departure.expect("the machine tracks it last").guarded()?, this.premises))
     }
 
-    /// Opens the job for the domain that was offered, unless it has changed since. `examine` runs under
-    /// that job, before anything is done to QEMU.
-    fn open<T>(
-        libvirt: &Libvirt,
-        offer: &Offer,
-        copies: Option<&Copies>,
-        file: &Path,
-        examine: impl FnOnce(&Domain, &Process) -> Result<T, String>,
-    ) -> Result<(Arc<Self>, T), Error> {
-        let failed = |error: &dyn ToString| Error::failed("begin its migration", error.to_string());
-        let xml = DomainXml::parse(&offer.xml).map_err(|error| failed(&error))?;
-        let domain = xml.domain().map_err(|error| failed(&error))?;
-        let process = find_qemu(&domain).map_err(|error| failed(&error))?.ok_or(Error::Exited)?;
-        let process = Arc::new(process);
-        suspension::begin(&domain, &xml).map_err(|error| failed(&error))?;
-        let open = || {
-            let (parameters, flags) = arguments_of(offer.stream.as_ref());
-            let (mut job, now) = Job::begin(libvirt, &domain, process.clone(), &parameters, flags)?;
-            let is_same = xml.is_same_machine(&DomainXml::parse(&now.xml)?)
-                && job.definition(&domain)? == offer.definition
-                && (offer.definition.is_some() && job.autostart(&domain)?) == offer.autostart
-                && (job.state(&domain)? == State::Paused(User)) == offer.is_paused()
-                && job.checkpoints(&domain)? == offer.checkpoints;
-            let mirrored = match (is_same, &offer.stream) {
-                (true, None) => libvirt
-                    .disks_to_mirror(&mut job, (&domain, &process), copies)?
-                    .map_err(cannot_carry),
-                (true, Some(_)) => Ok(Vec::new()),
-                (false, _) => {
-                    Err(failed(&"it was changed while its destination was being prepared"))
-                }
-            };
-            let layout = offer.stream.is_none().then(|| Layout::query(&mut job, &domain));
-            Ok::<_, decant_libvirt::Error>((job, mirrored, layout.transpose()?))
+    fn is_as_offered(&self, job: &mut Job) -> Result<bool, decant_libvirt::Error> {
+        let Self { offer, domain, .. } = self;
+        Ok(self.xml.is_same_machine(&DomainXml::parse(&self.begun)?)
+            && job.definition(domain)? == offer.definition
+            && (offer.definition.is_some() && job.autostart(domain)?) == offer.autostart
+            && (job.state(domain)? == State::Paused(User)) == offer.is_paused()
+            && job.checkpoints(domain)? == offer.checkpoints)
+    }
+
+    /// Refuses what the survey and the offer would have, had they seen this QEMU as it is now.
+    fn vet(&mut self, job: &mut Job) -> Result<(), Trouble> {
+        let Self { libvirt, domain, qemu, copies, .. } = &*self;
+        let mirrored = match self.offer.stream {
+            None => libvirt.disks_to_mirror(job, (domain, qemu), *copies)?.map_err(cannot_carry)?,
+            Some(_) => Vec::new(),
         };
-        let (mut job, mirrored, layout) = open().map_err(|error| failed(&error))?;
-        let mirrored = mirrored?;
-        let refusal = why_not(libvirt, &mut job, &domain).map_err(|error| failed(&error))?;
-        refusal.map_or(Ok(()), |why| Err(failed(&why)))?;
-        let examined = examine(&domain, &process).map_err(unproven)?;
-        // libvirt's own migration may have left them inactive. To hand them over then aborts a QEMU before 10.0.
-        if offer.is_paused() {
-            activation::activate(&mut job, &domain).map_err(|error| failed(&error))?;
-        }
-        let (regions, small_blocks) = layout.map(|it| (it.regions, it.small_blocks)).unzip();
+        let xml = job.xml(domain, XmlView::Live)?;
+        let refusal = veto::of_domain(job, domain, &xml)?;
+        let refusal = refusal.or(libvirt.check_no_lazy_refcounts(job, domain)?.err());
+        self.mirrored = mirrored;
+        refusal.map_or(Ok(()), |why| Err(failed(why).into()))
+    }
+
+    fn track(&mut self, job: &mut Job) -> Result<Departure, Trouble> {
+        let mirrored = std::mem::take(&mut self.mirrored);
+        let Self { libvirt, offer, xml, domain, .. } = &*self;
+        let layout = offer.stream.is_none().then(|| Layout::query(job, domain)).transpose()?;
+        let (regions, small_blocks) =
+            layout.map(|layout| (layout.regions, layout.small_blocks)).unzip();
         let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
-        let copied = Vec::from_iter(mirrored.iter().map(|it| &*it.target).chain(streamed));
-        let max_downtime_ms = offer.stream.as_ref().map(|_| job.max_downtime(&domain));
+        let copied = Vec::from_iter(mirrored.iter().map(|disk| &*disk.target).chain(streamed));
         let record = Record {
-            name: domain.name,
-            uuid: domain.uuid.to_string(),
-            process: process.identity().map_err(|_| Error::Exited)?,
             regions: regions.unwrap_or_default(),
             autostart: offer.autostart,
-            disk_owners: DiskOwner::of_all_but(&mut job, &xml, &copied)
-                .map_err(|error| failed(&error))?,
+            max_downtime_ms: offer.stream.as_ref().map(|_| job.max_downtime(domain)).transpose()?,
+            disk_owners: DiskOwner::of_all_but(job, xml, &copied).map_err(failed)?,
             mirrored_disks: mirrored.len(),
-            keeps_definition: false,
-            stamp: None,
-            stamp_to_replace: None,
-            is_settled: false,
-            is_defined: false,
-            has_resumed: false,
-            log_at_finish: None,
-            max_downtime_ms: max_downtime_ms.transpose().map_err(|it| failed(&it))?,
-            is_sealed: false,
-            replaced_definition: None,
-            proven: None,
             stays_paused: offer.is_paused(),
-            is_suspended: false,
-            side: Side::Source(Pause::None),
+            ..Record::of_source(domain, &self.qemu, Pause::None)?
         };
-        let copy = DomainCopy::create(libvirt, file, record)?;
-        let saver = small_blocks.map(|blocks| Saver::track(&copy, &mut job, blocks, offer));
-        let saver = saver.transpose().map_err(|error| match copy.blame("be tracked", error) {
+        let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
+        let saver = small_blocks.map(|blocks| Saver::track(&this.copy, job, blocks, offer));
+        let saver = saver.transpose().map_err(|error| match this.copy.blame("be tracked", error) {
             Error::Failed { action, reason } => Error::CannotCarry { action, reason },
             error => error,
-        })?;
+        });
+        this.saver = saver?.into();
         // QEMU's own dirty log sees what its disks write to RAM.
-        let disks = if !xml.has_disks() || copy.is_streamed() {
-            Disks::None
+        if !xml.has_disks() || offer.stream.is_some() {
+            this.disks = Disks::None;
         } else if xml.reads_disks_by_threads() {
-            let vcpus =
-                job.qmp(&copy.domain, "query-cpus-fast", json!({})).map_err(|it| failed(&it))?;
-            Disks::Threads { vcpus: vcpu_threads(&vcpus) }
-        } else {
-            Disks::Drain
-        };
+            let vcpus = job.qmp(domain, "query-cpus-fast", json!({}))?;
+            this.disks = Disks::Threads { vcpus: vcpu_threads(&vcpus) };
+        }
         let is_copied = |disk: &Disk| {
-            copied.contains(&&*disk.target) || offer.stream.iter().any(|it| qemu::copies(it, disk))
+            copied.contains(&&*disk.target)
+                || offer.stream.iter().any(|stream| qemu::copies(stream, disk))
         };
-        let sampler = Sampler::start(&copy.libvirt, &mut job, &copy.domain, is_copied)
-            .map_err(|it| failed(&it))?;
-        let parts = (disks, Mirror::new(mirrored), sampler);
-        Ok((Self::start(copy, Some(job), saver, parts, Some(offer))?, examined))
+        let watched = Disk::all_in(&offer.xml)?;
+        this.sampler = Sampler::start(libvirt, job, domain, is_copied).map_err(failed)?;
+        this.servers = ServerWatch::new(libvirt, &watched, self.qemu.pid());
+        this.mirror = Mirror::new(mirrored);
+        this.sending = offer.stream.clone().map(|options| Sending {
+            options,
+            flash: xml.writable_flash(),
+            watches: None.into(),
+            state: None.into(),
+        });
+        (this.watch, this.offered_definition) = (job.watch().cloned(), offer.definition.clone());
+        Ok(this)
+    }
+
+    fn make_under(&mut self, job: &mut Job, call: Call) -> Result<Answer, Trouble> {
+        let (libvirt, domain) = (self.libvirt, &self.domain);
+        match call {
+            Call::Ask(question) => {
+                return Ok(Answer::Is(match question {
+                    Question::IsAsOffered => self.is_as_offered(job)?,
+                    Question::IsExaminedQemu => {
+                        self.premises.iter().all(|premises| premises.check_qemu(&self.qemu).is_ok())
+                    }
+                    Question::HasStoppedItself => {
+                        job.watch().is_some_and(|watch| watch.has_stopped_itself())
+                    }
+                    Question::IsPausedUnderJob => suspension::is_paused_under_job(domain),
+                    Question::IsForced => suspension::is_forced(domain),
+                    _ => unreachable!("Begin does not ask {question:?}"),
+                }));
+            }
+            Call::Watch => job.start_watch(libvirt, domain)?,
+            Call::Vet => self.vet(job)?,
+            Call::Reexamine => {
+                let confirmed =
+                    self.premises.take().map(|premises| premises.confirm(libvirt, domain));
+                self.premises = confirmed.transpose().map_err(unproven)?;
+            }
+            Call::Activate => activation::activate(job, domain)?,
+            Call::Track => self.departure = Some(self.track(job)?),
+            Call::Cancel => job.confirm(domain, JOB, true)?,
+            Call::Suspend => job.suspend(domain)?,
+            Call::HangUp => job.hang_up(),
+            _ => unreachable!("Begin does not call {call:?}"),
+        }
+        Ok(Answer::Done)
     }
 }
 
-/// What the survey and the offer would have refused, had they seen this QEMU as it is now.
-fn why_not(
-    libvirt: &Libvirt,
-    job: &mut Job,
-    domain: &Domain,
-) -> Result<Option<String>, decant_libvirt::Error> {
-    let xml = job.xml(domain, XmlView::Live)?;
-    Ok(veto::of_domain(job, domain, &xml)?.or(libvirt.check_no_lazy_refcounts(job, domain)?.err()))
+impl Caller for Opening<'_> {
+    fn facts(&self) -> Facts {
+        let Offer { stream, autostart, .. } = self.offer;
+        let ledger = Ledger {
+            pause: Pause::None,
+            is_streamed: stream.is_some(),
+            stays_paused: self.offer.is_paused(),
+            is_suspended: false,
+            autostart: *autostart,
+            is_stamped: false,
+            keeps_definition: false,
+        };
+        let (job, is_alive) = (job::as_seen(self.job.as_ref()), self.qemu.is_alive());
+        Facts { ledger, job, is_alive, is_left_to_libvirt: false }
+    }
+
+    fn make(&mut self, call: Call) -> Result<Answer, Trouble> {
+        let Some(mut job) = self.job.take() else {
+            let (parameters, flags) = arguments_of(self.offer.stream.as_ref());
+            let (job, begun) = Job::begin(self.libvirt, &self.domain, &parameters, flags)?;
+            (self.job, self.begun) = (Some(job), begun.xml);
+            return Ok(Answer::Done);
+        };
+        let answer = self.make_under(&mut job, call);
+        match &mut self.departure {
+            Some(departure) => departure.job = Some(job).into(),
+            None => self.job = Some(job),
+        }
+        answer
+    }
+}
+
+fn failed(why: impl ToString) -> Error {
+    Error::failed("begin its migration", why)
 }
 
 fn unproven(why: String) -> Error {
-    Error::failed("begin its migration", DiskError::from(why))
+    failed(DiskError::from(why))
 }
 
 fn cannot_carry(reason: impl ToString) -> Error {

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{FailureKind, Migration, MigrationEngine, MigrationId, Milestone};
 use decant_api::{Parameters, Phase, Postcopy, VmOutcome, WarningKind};
-use decant_domain::{Libvirt, definition, resume_blocker, resume_old_copy};
+use decant_domain::{Departure, Libvirt, Mover, definition, resume_blocker};
 use decant_lab::libvirt::strikes::{Action, Side};
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults};
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
@@ -417,7 +417,10 @@ fn assert_blocker_holds(suite: &str) {
             assert!(refusal.contains("page cache still in use"), "{refusal}");
         }
         assert!(rig.virsh("a", "managedsave web").is_err());
-        a.enter(|| Ok(resume_old_copy(&libvirt, &domain)?))?;
+        a.enter(|| {
+            let file = tempfile::NamedTempFile::new_in("/dev/shm")?;
+            Ok(Departure::adopt(&libvirt, &domain, file.path())?.resolve(true)?)
+        })?;
         assert_eq!(rig.virsh("a", "domstate web")?, "running");
         Ok(())
     });

@@ -13,7 +13,8 @@ pub fn activate(connection: &mut Connection, domain: &Domain) -> Result<(), Erro
     activate_each(connection, domain)
 }
 
-fn activate_each(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+/// As [`activate`], for a QEMU that [may abort](may_abort).
+pub fn activate_each(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let disks = connection.qmp(domain, "query-block", json!({}))?;
     let mut images = disks.as_array().into_iter().flatten().filter_map(|it| it.get("inserted"));
     images.try_for_each(|image| {
@@ -22,16 +23,18 @@ fn activate_each(connection: &mut Connection, domain: &Domain) -> Result<(), Err
     })
 }
 
-/// A QEMU before 10.0 aborts if a call such as `virsh dump` or `blockresize` finds its disks inactive, and
-/// one that has been waiting runs before the resume. So this activates them, as far as that can be done.
-/// The resume says what is wrong with any other.
+/// Whether QEMU is one before 10.0, which aborts if a call such as `virsh dump` or `blockresize` finds its
+/// disks inactive.
+pub fn may_abort(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    Ok(connection.qmp(domain, "query-version", json!({}))?["qemu"]["major"].as_u64() < Some(10))
+}
+
+/// Activates the disks of a QEMU that [may abort](may_abort), as far as that can be done: a call that has
+/// been waiting runs before the resume. The resume says what is wrong with any other.
 pub fn forestall_abort(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    if connection.qmp(domain, "query-version", json!({}))?["qemu"]["major"].as_u64() >= Some(10) {
-        return Ok(());
-    }
-    match activate_each(connection, domain) {
-        Err(Error::Monitor(_)) => Ok(()),
-        outcome => outcome,
+    match may_abort(connection, domain)?.then(|| activate_each(connection, domain)) {
+        None | Some(Err(Error::Monitor(_))) => Ok(()),
+        Some(outcome) => outcome,
     }
 }
 

@@ -1,0 +1,465 @@
+//! The source's end of a domain's move.
+//!
+//! [The machine](crate::machine::source) decides each of its calls, and [`runner`] makes them. This is what
+//! they keep between attempts, and how the engine asks for one.
+
+mod begin;
+mod monitor;
+mod runner;
+mod stream;
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::Hashed;
+use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
+use decant_vmm::{
+    Attachment, DiskMirror, Error, Interruption, Invitation, MirrorFigures, MirrorLimits,
+};
+use decant_vmm::{Relay, Sent, StreamFigures, StreamSender, Throttle, Vmm, Whereabouts};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use self::runner::{Caller, Runner, Trouble};
+use self::stream::Sending;
+use crate::carrier::qemu;
+use crate::carrier::saver::Saver;
+use crate::carrier::sockets::private_directory;
+use crate::copy::DomainCopy;
+use crate::definition::Stamp;
+use crate::guest_events::watch::Watch;
+use crate::guest_events::{self, Reason, Verdict, reboot};
+use crate::guest_state::state_copies;
+use crate::inventory::open_images::ImageWatch;
+use crate::job::Job;
+use crate::machine::source::{Goal, Ledger, Refusal};
+use crate::record::{Pause, Record, Side};
+use crate::storage::error::DiskError;
+use crate::storage::mirror::Mirror;
+use crate::storage::network::samples::{self, Sampler};
+use crate::storage::network::source::ServerWatch;
+use crate::{End, Libvirt, Mover, find_qemu, suspension};
+
+/// How often a paused source checks that it still has its job.
+const GUARD_INTERVAL: Duration = Duration::from_millis(10);
+
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A domain that is leaving this host.
+pub struct Departure {
+    copy: DomainCopy,
+    /// One whose connection is closed has ended.
+    job: Mutex<Option<Job>>,
+    /// That of the first job. `None` in a later agent.
+    watch: Option<Arc<Watch>>,
+    /// Whether the pause has found a reboot pending.
+    carries_reboot: AtomicBool,
+    /// For calls during precopy, which may wait for a disk and must not hold up the job's.
+    monitor: Mutex<Option<Connection>>,
+    /// `None` once the move has ended, and in a later agent.
+    saver: Mutex<Option<Saver>>,
+    /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
+    sending: Option<Sending>,
+    mirror: Mirror,
+    /// The engine gives it as the move starts.
+    relay: OnceLock<Arc<dyn Relay>>,
+    disks: Disks,
+    /// Empty in a later agent.
+    servers: ServerWatch,
+    /// Empty in a later agent too.
+    sampler: Sampler,
+    /// The files of which the destination has a copy, from their examination until the move ends.
+    hashed: Mutex<Option<Vec<Hashed>>>,
+    /// The definition that the destination was given. A later agent has no use for it.
+    offered_definition: Option<String>,
+    /// See [`Self::arrive_paused`]. Only the agent that saves the state needs it.
+    arrives_paused: AtomicBool,
+    /// Is told the stamp of that definition at the pause.
+    on_stamp: OnceLock<Box<dyn Fn(Stamp) + Send + Sync>>,
+}
+
+impl Departure {
+    /// Has `note` called, before the commit, with the stamp of the definition that the move may remove.
+    /// It can differ from the one at Begin, since libvirt writes the same text again when it copies a disk.
+    pub fn on_stamp(&self, note: impl Fn(Stamp) + Send + Sync + 'static) {
+        _ = self.on_stamp.set(Box::new(note));
+    }
+
+    /// Has the guest stay paused on its destination. If the move fails, the guest runs on here.
+    pub fn arrive_paused(&self) {
+        self.arrives_paused.store(true, Ordering::Relaxed);
+    }
+
+    /// How many disks the engine's move copies.
+    pub fn mirrored_disks(&self) -> usize {
+        self.copy.record().mirrored_disks
+    }
+
+    /// Takes over a paused copy whose move has lost its record, so that it can be [resolved](Mover::resolve).
+    /// `file` gets the new record.
+    pub fn adopt(libvirt: &Libvirt, domain: &Domain, file: &Path) -> Result<Arc<Self>, Error> {
+        let qemu = find_qemu(domain).map_err(|error| Error::failed("be found", error))?;
+        let record = Record::of_source(domain, &qemu.ok_or(Error::Exited)?, Pause::Broken)?;
+        let this = Self::new(DomainCopy::open(libvirt, file, record)?);
+        this.copy.change(|record| record).and_then(|()| this.guarded())
+    }
+
+    pub(crate) fn recover(
+        libvirt: &Libvirt,
+        file: &Path,
+        record: Record,
+    ) -> Result<Arc<Self>, Error> {
+        let this = Self::new(DomainCopy::open(libvirt, file, record)?);
+        this.attempt(Goal::Recover).and_then(|()| this.guarded())
+    }
+
+    /// As a later agent has it.
+    fn new(copy: DomainCopy) -> Self {
+        Self {
+            servers: ServerWatch::new(&copy.libvirt, &[], copy.attachment().pid),
+            copy,
+            job: None.into(),
+            watch: None,
+            carries_reboot: false.into(),
+            monitor: None.into(),
+            saver: None.into(),
+            sending: None,
+            mirror: Mirror::new(Vec::new()),
+            relay: OnceLock::new(),
+            disks: Disks::Drain,
+            sampler: Sampler::default(),
+            hashed: None.into(),
+            offered_definition: None,
+            arrives_paused: false.into(),
+            on_stamp: OnceLock::new(),
+        }
+    }
+
+    /// Starts the thread that keeps a guest that may be running elsewhere from being resumed here.
+    fn guarded(self) -> Result<Arc<Self>, Error> {
+        let this = Arc::new(self);
+        let guarded = Arc::downgrade(&this);
+        let guard = move || {
+            while let Some(this) = Weak::upgrade(&guarded).filter(|this| this.copy.is_alive()) {
+                _ = this.attempt(Goal::Hold);
+                drop(this);
+                std::thread::sleep(GUARD_INTERVAL);
+            }
+        };
+        let thread = std::thread::Builder::new().name("guard-domain".into());
+        thread.spawn(guard).map_err(|error| Error::failed("be guarded", error))?;
+        Ok(this)
+    }
+
+    fn attempt(&self, goal: Goal) -> Result<(), Error> {
+        Runner::new(self).attempt(goal)
+    }
+
+    fn ledger(&self) -> Ledger {
+        let record = self.copy.record();
+        let Side::Source(pause) = record.side else { unreachable!("it is a source") };
+        Ledger {
+            pause,
+            is_streamed: self.copy.is_streamed(),
+            stays_paused: record.stays_paused,
+            is_suspended: record.is_suspended,
+            autostart: record.autostart,
+            is_stamped: record.stamp.is_some(),
+            keeps_definition: record.keeps_definition,
+        }
+    }
+
+    /// The last look, at a guest that is paused and so can have no more events.
+    fn look_at_guest(&self) -> Result<(), Trouble> {
+        match self.watch.as_ref().ok_or(Refusal::JobEnded)?.look()? {
+            Verdict::GoOn => {}
+            Verdict::CarryReboot => self.carries_reboot.store(true, Ordering::Relaxed),
+            Verdict::GiveWay(reason) => return Err(Error::failed("pause", reason).into()),
+        }
+        Ok(())
+    }
+
+    /// The guest's state, with the notes that its destination needs.
+    fn save_devices(&self, job: &mut Connection) -> Result<Vec<u8>, Trouble> {
+        const ACTION: &str = "hand its disks over";
+        let (domain, qemu, is_streamed) =
+            (&self.copy.domain, self.copy.process()?, self.copy.is_streamed());
+        let stream = match self.saver.lock().as_mut() {
+            Some(saver) => saver.save(job, &self.copy, qemu, || self.mirror.bitmaps())?,
+            None => self.sending()?.state.lock().take().ok_or(Refusal::JobEnded)?,
+        };
+        let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, (domain, qemu)));
+        let note = note.transpose().map_err(|error| self.copy.blame(ACTION, error))?;
+        // The job cannot keep anyone from writing to a file of which the destination has a copy.
+        let hashed = self.hashed.lock();
+        let hashed = hashed.as_ref().ok_or_else(|| Error::failed(ACTION, DiskError::Unproven))?;
+        hashed.iter().try_for_each(Hashed::check).map_err(|why| Error::failed(ACTION, why))?;
+        state_copies::stamp(domain, is_streamed);
+
+        let is_suspended =
+            self.ledger().is_suspended || self.arrives_paused.load(Ordering::Relaxed);
+        let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
+        let reboot = self.carries_reboot.load(Ordering::Relaxed).then_some(reboot::NOTE);
+        let notes = String::from_iter(reboot.into_iter().chain(note.as_deref()));
+        Ok(if notes.is_empty() { state } else { samples::with_note(&state, &notes, is_streamed) })
+    }
+
+    fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
+        let reply = self.with_monitor(|it| it.qmp(&self.copy.domain, command, arguments));
+        reply.map_err(|error| self.copy.blame(action, error))
+    }
+
+    fn with_monitor<T>(
+        &self,
+        call: impl FnOnce(&mut Connection) -> Result<T, decant_libvirt::Error>,
+    ) -> Result<T, decant_libvirt::Error> {
+        let mut kept = self.monitor.lock();
+        let mut monitor = kept.take().map_or_else(|| self.copy.libvirt.connect(), Ok)?;
+        let reply = call(&mut monitor)?;
+        *kept = Some(monitor);
+        Ok(reply)
+    }
+
+    fn relay(&self) -> Result<&dyn Relay, Error> {
+        let relay = self.relay.get().map(Arc::as_ref);
+        relay.ok_or_else(|| Error::failed("reach its destination", "its move has not started"))
+    }
+
+    fn sending(&self) -> Result<&Sending, Error> {
+        self.sending.as_ref().ok_or_else(|| Error::failed("be sent", "its move has ended"))
+    }
+
+    fn cut_mirror(&self) {
+        self.relay.get().filter(|_| self.mirrored_disks() > 0).inspect(|relay| relay.close());
+    }
+
+    /// It never blocks, and nor do the next two.
+    fn is_performing(&self) -> bool {
+        let is_watched =
+            |sending: &Sending| sending.watches.try_lock().is_none_or(|watches| watches.is_some());
+        self.sending.as_ref().is_some_and(is_watched)
+    }
+
+    fn reason_to_give_way(&self) -> Option<Reason> {
+        self.watch.as_ref()?.reason()
+    }
+
+    fn is_left_to_libvirt(&self) -> bool {
+        self.reason_to_give_way().is_some_and(Reason::is_guests)
+    }
+}
+
+impl Drop for Departure {
+    fn drop(&mut self) {
+        if self.job.get_mut().is_some() {
+            _ = self.attempt(Goal::Abandon);
+        }
+    }
+}
+
+impl Vmm for Departure {
+    fn attachment(&self) -> Attachment<'_> {
+        self.copy.attachment()
+    }
+
+    fn pause(&self) -> Result<(), Error> {
+        self.attempt(Goal::Pause)
+    }
+
+    fn save(&self) -> Result<Vec<u8>, Error> {
+        let mut runner = Runner::new(self);
+        runner.attempt(Goal::Save).map(|()| runner.state)
+    }
+
+    fn load(&self, _: &[u8]) -> Result<(), Error> {
+        Err(Error::failed("load a state", "it is a source"))
+    }
+
+    fn resume(&self) -> Result<(), Error> {
+        self.attempt(Goal::Stay)
+    }
+
+    fn settle_resume(&self) -> Result<bool, Error> {
+        match Runner::new(self).run(&self.copy.domain.name, Goal::Settle) {
+            Err(Trouble::Refused(Refusal::Paused)) => Ok(false),
+            settled => settled.map(|()| true).map_err(|why| Error::failed("be asked", why)),
+        }
+    }
+
+    fn disk_mirror(&self) -> Option<&dyn DiskMirror> {
+        (self.mirrored_disks() > 0).then_some(self)
+    }
+
+    fn stream_sender(&self) -> Option<&dyn StreamSender> {
+        self.copy.is_streamed().then_some(self)
+    }
+
+    fn stream_connections(&self) -> u8 {
+        self.sending.as_ref().map_or(1, |sending| qemu::connections(&sending.options))
+    }
+
+    fn use_relay(&self, relay: Arc<dyn Relay>) {
+        _ = self.relay.set(relay);
+    }
+
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        let (socket, uuid) = (self.copy.libvirt.socket.clone(), self.copy.domain.uuid.to_string());
+        let directory = self.copy.process().ok().and_then(|it| private_directory(it).ok());
+        Some(Whereabouts::Domain { socket, uuid, directory })
+    }
+
+    fn await_turn(&self) -> Result<(), Error> {
+        self.attempt(Goal::AwaitTurn)
+    }
+
+    fn prepare_resume(&self) -> Result<(), Error> {
+        self.attempt(Goal::PrepareStay)
+    }
+
+    fn has_run(&self) -> Result<bool, Error> {
+        Ok(true)
+    }
+
+    /// A suspend at libvirtd's own socket passes neither the proxy nor the agent.
+    fn is_suspended(&self) -> bool {
+        suspension::is_paused_under_job(&self.copy.domain) && !self.is_left_to_libvirt()
+    }
+
+    fn interruption(&self) -> Option<Interruption> {
+        // Under Perform, `StreamSender::poll` gives way.
+        self.reason_to_give_way().filter(|_| !self.is_performing()).map(|reason| match reason {
+            Reason::Abort => Interruption::Abort,
+            _ => Interruption::Guest(reason.to_string()),
+        })
+    }
+
+    fn keep_definition(&self) -> Result<(), Error> {
+        self.copy.change(|record| Record { keeps_definition: true, ..record })
+    }
+
+    /// A guest's `on_crash` may end it.
+    fn has_shut_down(&self) -> bool {
+        self.copy.has_shut_down() || self.is_left_to_libvirt() && !self.copy.is_alive()
+    }
+
+    fn awaits_its_manager(&self) -> Result<bool, Error> {
+        Ok(matches!(self.copy.ask("be asked", guest_events::ask)?, Verdict::GiveWay(_)))
+    }
+
+    fn was_destroyed(&self) -> bool {
+        self.copy.was_destroyed()
+    }
+
+    fn has_run_since_pause(&self) -> bool {
+        self.copy.side() == Side::Source(Pause::Broken)
+    }
+
+    fn await_device_writes(&self) -> Result<(), Error> {
+        const ACTION: &str = "wait for its disks";
+        match &self.disks {
+            Disks::None => Ok(()),
+            Disks::Threads { vcpus } => {
+                await_reads(self.copy.process()?.pid(), vcpus, READ_TIMEOUT)
+                    .map_err(|error| self.copy.blame(ACTION, error))
+            }
+            Disks::Drain => {
+                await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+                // QEMU has no command to drain its disks, but does so before any transaction.
+                self.qmp(ACTION, "transaction", json!({ "actions": [] })).map(drop)
+            }
+        }
+    }
+
+    fn check_before_pause(&self) -> Result<(), Error> {
+        const ACTION: &str = "hand its disks over";
+        if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
+            return Err(Error::failed(ACTION, refusal));
+        }
+        self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
+        // `/proc` shows no request to a network disk.
+        if matches!(self.disks, Disks::Drain) || !self.servers.is_empty() {
+            await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
+        }
+        let checked = self.disks.check_before_pause(self.copy.process()?.pid(), READ_TIMEOUT);
+        checked.map_err(|error| self.copy.blame(ACTION, error))
+    }
+
+    fn has_untracked_writes(&self) -> bool {
+        !matches!(self.disks, Disks::None)
+    }
+
+    fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
+        let vcpus = self.qmp("be throttled", "query-cpus-fast", json!({}))?;
+        Throttle::start(self.copy.process()?, vcpu_threads(&vcpus), percent)
+    }
+
+    /// A guest that was handed over stays paused until [`Mover::conclude`], which knows whether its
+    /// definition goes with it.
+    fn kill(&self) {
+        if matches!(self.ledger().pause, Pause::None | Pause::Asked) {
+            self.copy.kill();
+        }
+    }
+
+    fn is_alive(&self) -> bool {
+        self.copy.is_alive()
+    }
+}
+
+impl Mover for Departure {
+    fn conclude(&self, end: End) -> Result<(), Error> {
+        self.saver.lock().take();
+        self.hashed.lock().take();
+        self.attempt(Goal::Conclude(end))
+    }
+
+    fn resolve(&self, resumes: bool) -> Result<(), Error> {
+        self.saver.lock().take();
+        self.attempt(if resumes { Goal::Resolve } else { Goal::Conclude(End::Dead) })
+    }
+}
+
+impl StreamSender for Departure {
+    fn send(&self, invitation: &Invitation) -> Result<Sent, Error> {
+        let mut runner = Runner::new(self);
+        runner.invitation = Some(invitation);
+        runner.attempt(Goal::Send).map(|()| runner.sent.expect("the machine collects it last"))
+    }
+
+    fn poll(&self) -> Result<Option<StreamFigures>, Error> {
+        // Read first, so that the machine has seen it before the move ends for it.
+        let reason = self.reason_to_give_way();
+        self.attempt(Goal::Mind)?;
+        reason.map_or(Ok(()), |reason| Err(Error::failed("be sent", reason)))?;
+        if let Some((images, servers)) = &*self.sending()?.watches.lock()
+            && let Some(refusal) = images.refusal().or_else(|| servers.refusal())
+        {
+            return Err(Error::failed("hand its disks over", refusal));
+        }
+        // A query can fail while QEMU is busy. Perform's own answer says if the stream has.
+        let job = self.with_monitor(|monitor| monitor.job(&self.copy.domain, false));
+        Ok(job.ok().flatten().as_ref().map(stream::figures))
+    }
+}
+
+impl DiskMirror for Departure {
+    fn start(&self, invitation: &Invitation, rate: Option<u64>) -> Result<(), Error> {
+        self.mirror.start(&self.copy, (self.relay()?, rate), invitation)
+    }
+
+    fn poll(&self, limits: MirrorLimits) -> Result<MirrorFigures, Error> {
+        self.mirror.poll(&self.copy, limits)
+    }
+
+    fn abandon(&self) -> Result<(), Error> {
+        self.cut_mirror();
+        self.mirror.clear(&self.copy)
+    }
+}
+
+fn is_migrating_out(status: &str) -> bool {
+    status.contains(" async='migration out'")
+}
