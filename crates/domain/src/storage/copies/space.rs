@@ -122,14 +122,14 @@ impl Booking {
         copies: &[Copy],
         planned: &[Copy],
     ) -> Result<(), (PathBuf, io::Error)> {
-        Self::check_among(&BOOKINGS.lock(), uuid, copies, planned)
+        Self::check_among(&BOOKINGS.lock(), uuid, (copies, planned), Room::of)
     }
 
     /// As [`Self::check`], and keeps that space until the booking is dropped or [released](Self::release).
     pub fn new(uuid: Uuid, copies: Vec<Copy>) -> Result<Arc<Self>, (PathBuf, io::Error)> {
         let mut all = BOOKINGS.lock();
         all.retain(|it| it.strong_count() > 0);
-        Self::check_among(&all, uuid, &copies, &[])?;
+        Self::check_among(&all, uuid, (&copies, &[]), Room::of)?;
         let this = Arc::new(Self { uuid, state: State { copies, ..State::default() }.into() });
         all.push(Arc::downgrade(&this));
         Ok(this)
@@ -138,8 +138,8 @@ impl Booking {
     fn check_among(
         all: &[Weak<Self>],
         uuid: Uuid,
-        copies: &[Copy],
-        planned: &[Copy],
+        (copies, planned): (&[Copy], &[Copy]),
+        room_of: impl Fn(&File) -> io::Result<Room>,
     ) -> Result<(), (PathBuf, io::Error)> {
         let mut booked = BTreeMap::<u64, u64>::new();
         let mut count = |copy: &Copy| {
@@ -162,7 +162,7 @@ impl Booking {
                 let refusal = |why| {
                     io::Error::new(io::ErrorKind::StorageFull, format!("{why}{}", hint(device)))
                 };
-                Room::of(&copy.file)?.check(needed, booked).map_err(refusal)
+                room_of(&copy.file)?.check(needed, booked).map_err(refusal)
             };
             count(copy).and_then(check).map_err(|error| (copy.path.clone(), error))
         })
@@ -275,19 +275,23 @@ mod tests {
     fn arrivals_do_not_book_the_same_space_or_the_same_path() {
         let home = tempfile::tempdir().unwrap();
         let open = || File::open(home.path()).unwrap();
-        let Room { free, margin } = Room::of(&open()).unwrap();
-        let most = (free - margin) / 3 * 2;
         let copy = |name: &str, bytes| {
             vec![Copy { path: home.path().join(name), partial: None, file: open(), bytes }]
         };
+        // What the machine's own disk has free may be little, and may change.
+        let (room, most) = (Room { free: 100 << 20, margin: 10 << 20 }, 60 << 20);
+        let check = |uuid, copies: Vec<_>, planned: Vec<_>| {
+            Booking::check_among(&BOOKINGS.lock(), uuid, (&copies, &planned), |_| Ok(room))
+        };
         let [one, two] = [1, 2].map(|it| Uuid([0xb0 + it; 16]));
-        let first = Booking::new(one, copy("a", most)).ok().unwrap();
-        let refusal = |copies: Vec<_>| Booking::check(two, &copies, &[]).unwrap_err().1;
+        let first = Booking::new(one, copy("a", 0)).ok().unwrap();
+        first.state.lock().copies[0].bytes = most;
+        let refusal = |copies| check(two, copies, vec![]).unwrap_err().1;
         assert_eq!(refusal(copy("b", most)).kind(), io::ErrorKind::StorageFull);
         assert!(refusal(copy("a", 0)).to_string().contains("is being copied there"));
-        Booking::check(one, &copy("a", most), &[]).unwrap();
+        check(one, copy("a", most), vec![]).unwrap();
         drop(first);
-        Booking::check(two, &copy("b", most), &[]).unwrap();
-        Booking::check(two, &copy("b", most), &copy("c", most)).unwrap_err();
+        check(two, copy("b", most), vec![]).unwrap();
+        check(two, copy("b", most), copy("c", most)).unwrap_err();
     }
 }
