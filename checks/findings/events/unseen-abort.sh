@@ -4,7 +4,7 @@
 # shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 . checks/findings/events/lib.sh
 TABLE="socket = '$W/a.sock'" host a; host b
-python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" hide trace:PATTERN &
+python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" swap trace:PATTERN nothing &
 FILL=48 boot a web "$(disk /srv/vms/web.qcow2)"
 fleet a b; await 30 listed web || fail "web is not listed"
 hold web Precopy; start_move; held web Precopy

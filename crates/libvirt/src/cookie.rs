@@ -55,6 +55,16 @@ pub fn with_definition(cookie: &str, domain: &Domain, definition: &str) -> Resul
     }
 }
 
+/// Removes from Prepare's cookie the request for each disk's bitmaps, unless that disk `is_copied`, by its
+/// target. Perform has QEMU's stream carry only the bitmaps that are left.
+pub fn with_bitmaps_of(cookie: &str, is_copied: impl Fn(&str) -> bool) -> Result<String, Error> {
+    let document = parse_document(cookie.trim_end_matches('\0'), "qemu-migration")?;
+    let (root, mut edits) = (document.root_element(), Edits::default());
+    let disks = child(root, "blockDirtyBitmaps").into_iter().flat_map(|list| list.children());
+    edits.remove(disks.filter(|disk| disk.attribute("target").is_some_and(|it| !is_copied(it))));
+    Ok(edits.write(root) + "\0")
+}
+
 /// Puts `note` in the place of any element of that name.
 fn with_note(cookie: &str, name: &str, note: &str) -> Result<String, Error> {
     let document = parse_document(cookie.trim_end_matches('\0'), "qemu-migration")?;

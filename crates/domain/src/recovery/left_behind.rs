@@ -27,6 +27,7 @@ use crate::ledger::records::{all_records, find, read, record, write};
 use crate::ledger::reserve::{self, with_room};
 use crate::storage::copies::space::Booking;
 use crate::storage::files::own_files::{OwnFiles, rename, sync_directory};
+use crate::storage::images::bitmap_storage::spares;
 use crate::storage::network::snapshots;
 use crate::{Libvirt, find_qemu, start_blocker};
 
@@ -219,6 +220,9 @@ impl Libvirt {
             .and(self.finish_departures(&own))
             .and(self.find_missing(&own))
             .and(put_back_owed())
+            .and(spares::use_up_stored(self, |uuid| {
+                [GONE, ASIDE].iter().any(|state| find(uuid, state).is_some())
+            }))
             .and(snapshots::sweep(self))
             .and(state_copies::settle_all(self, |uuid| find(uuid, GONE).is_some()))
             .and(unwritten_variables::settle_all(self))

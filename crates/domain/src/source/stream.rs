@@ -2,9 +2,10 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use decant_libvirt::{Connection, Flash, JobStats, cookie_statistics};
+use decant_libvirt::{Connection, Domain, Flash, JobStats, cookie_statistics, with_bitmaps_of};
 use decant_vmm::{Error, Invitation, Sent, StreamFigures};
 use parking_lot::Mutex;
+use serde_json::json;
 
 use super::{Departure, is_migrating_out};
 use crate::carrier::confinement::Confinement;
@@ -18,6 +19,8 @@ use crate::storage::network::stream_watch::StreamWatch;
 
 const ACTION: &str = "be sent";
 
+/// How long a QEMU that has sent its guest is given to say so.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a stream that is to end is looked at.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long it is given to end by itself, and after each abort.
@@ -38,11 +41,26 @@ pub(super) struct Sending {
 /// One run of the stream.
 pub(super) struct Stream {
     sockets: Sockets,
+    /// The targets of the disks that it copies.
+    copied: Vec<String>,
     with_bitmaps: NodesWithBitmaps,
     flash: Option<FlashWatch>,
     servers: Option<StreamWatch>,
     began: Instant,
     cookie: String,
+}
+
+/// QEMU reports that its stream has completed, and only then leaves the state `finish-migrate`. Any failure
+/// here shows in the next call.
+fn await_finish(job: &mut Connection, domain: &Domain) {
+    let deadline = Instant::now() + FINISH_TIMEOUT;
+    while job
+        .qmp(domain, "query-status", json!({}))
+        .is_ok_and(|reply| reply["status"] == "finish-migrate")
+        && Instant::now() < deadline
+    {
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 impl Stream {
@@ -54,17 +72,17 @@ impl Stream {
         let services = qemu::services(&sending.options);
         let sockets = Sockets::listen(services, (process, confinement), departure.relay()?);
         let sockets = sockets.map_err(|why| failed(&why))?;
-        let with_bitmaps = job.disks(domain, false).and_then(|mut sent| {
-            sent.retain(|disk| qemu::copies(&sending.options, disk));
-            NodesWithBitmaps::query(job, domain, &sent)
-        });
-        let with_bitmaps = with_bitmaps.map_err(|why| failed(&why))?;
+        let mut sent = job.disks(domain, false).map_err(|why| failed(&why))?;
+        sent.retain(|disk| qemu::copies(&sending.options, disk));
+        let with_bitmaps =
+            NodesWithBitmaps::query(job, domain, &sent).map_err(|why| failed(&why))?;
         let flash = FlashWatch::start(&sending.flash).map_err(|why| failed(&why))?;
         let servers =
             StreamWatch::start(&copy.libvirt, (domain, process.pid()), &departure.servers);
         let servers = Some(servers.map_err(|why| failed(&why))?);
         Ok(Self {
             sockets,
+            copied: sent.into_iter().map(|disk| disk.target).collect(),
             with_bitmaps,
             flash,
             servers,
@@ -80,6 +98,10 @@ impl Stream {
         invitation: &Invitation,
     ) -> Result<(), Error> {
         let (sending, copy) = (departure.sending()?, &departure.copy);
+        // QEMU would not store the bitmaps that it has begun to send, if the domain shut down meanwhile.
+        let cookie =
+            with_bitmaps_of(&invitation.cookie, |target| self.copied.iter().any(|it| it == target));
+        let invitation = &Invitation { cookie: cookie.map_err(|why| copy.blame(ACTION, why))? };
         let images = ImageWatch::start(&copy.libvirt, &copy.domain);
         *sending.watches.lock() = Some(images).zip(self.servers.take());
         departure.watch.iter().for_each(|watch| watch.ignore_aborts(true));
@@ -89,6 +111,7 @@ impl Stream {
         sending.watches.lock().take();
         self.cookie = copy.watch(performed).map_err(|why| copy.blame(ACTION, why))?;
         departure.watch.iter().for_each(|watch| watch.ignore_aborts(false));
+        await_finish(job, &copy.domain);
         Ok(())
     }
 

@@ -52,18 +52,19 @@ pub(crate) fn unstored_in(node: &Value) -> impl Iterator<Item = &Value> {
 pub(crate) struct NodesWithBitmaps(Vec<Value>);
 
 impl NodesWithBitmaps {
-    /// Finds them, and makes [`spares`] of their bitmaps. QEMU's stream itself carries the bitmaps of
-    /// the disks that are `sent`.
+    /// Finds them, and makes [`spares`] of all bitmaps. QEMU's stream itself carries those of the disks
+    /// that are `sent`.
     pub fn query(job: &mut Connection, domain: &Domain, sent: &[Disk]) -> Result<Self, Error> {
         let mut disks = sound_bitmaps(job, domain)?;
-        disks.retain(|(disk, names)| {
-            !names.is_empty() && sent.iter().all(|it| it.target != disk.target)
-        });
-        let nodes = Vec::from_iter(disks.iter().map(|it| node_of(&it.0)));
-        if !nodes.is_empty() {
-            spares::make(job, domain, &nodes)?;
+        disks.retain(|(_, names)| !names.is_empty());
+        let nodes = |is_sent: bool| {
+            let is_meant = |disk: &&Disk| sent.iter().any(|it| it.target == disk.target) == is_sent;
+            Vec::from_iter(disks.iter().map(|(disk, _)| disk).filter(is_meant).map(node_of))
+        };
+        if !disks.is_empty() {
+            spares::make(job, domain, (&nodes(false), &nodes(true)))?;
         }
-        Ok(Self(nodes))
+        Ok(Self(nodes(false)))
     }
 
     /// Call it once QEMU has given up its disks. It lets go of each bitmap that it could store, and only

@@ -347,11 +347,12 @@ impl Table {
         };
         let count = || testbed.insist(async |api| api.migrations().await).map(|it| it.len());
         let before = count().ok();
-        _ = self.rig.retry("the order to be taken", || {
+        let taken = self.rig.retry("the order to be taken", || {
             let answer = testbed.runtime.block_on(testbed.api.migrate_vm(name, &request));
             ensure!(answer.is_ok() || count().ok() != before, "{answer:?}");
             Ok(())
         });
+        taken.unwrap_or_else(|why| println!("{why:#}"));
     }
 
     fn kill(&self, name: &str, host: impl Fn(Side) -> &'static str) -> Result<Injected<'_>> {

@@ -1,18 +1,24 @@
-//! Copies of a guest's bitmaps, which stay in the source's memory while its images are handed over.
+//! Copies of a guest's bitmaps, which take the place of those that a failed move has broken.
 //!
-//! A destination that takes an image marks its bitmaps as in use. If it then dies, or gives the guest
-//! back, the source finds them *inconsistent*, and no backup can use them again. A spare is not
-//! persistent, so QEMU keeps it through the handover, and it then takes that bitmap's place.
+//! A bitmap that QEMU finds marked as in use is *inconsistent*, and no backup can use it again.
+//!
+//! - A destination that takes a **shared** image marks its bitmaps so, and may then die or give the guest
+//!   back. Their spares are not persistent, so the source's QEMU keeps them through the handover.
+//! - QEMU never stores a bitmap of a **copied** disk that its stream has begun to send. So if the domain
+//!   shuts down meanwhile, that one stays marked, or is not in the image at all. Its spare is persistent,
+//!   and takes its place in the domain's next QEMU. See `journal/bug-ss11-shutdown-breaks-checkpoints.md`.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, Error, State, Uuid};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::full_bitmap;
 use crate::carrier::sockets::private_directory;
+use crate::ledger::records::{all_records, record, write};
+use crate::ledger::reserve::with_room;
 use crate::resume_blocker::give_file;
 use crate::{Libvirt, find_qemu};
 
@@ -23,6 +29,8 @@ const SPARE: &str = "decant-spare-";
 const REPLACEMENT: &str = "decant-replacement-";
 /// In QEMU's own directory while there may be spares. To ask QEMU would read disks that may hang.
 const MARK: &str = "decant-spare-bitmaps";
+/// The record of a domain whose images may have persistent spares. It outlasts that QEMU.
+const STORED: &str = "spares";
 
 #[derive(Deserialize)]
 struct Bitmap {
@@ -84,24 +92,75 @@ fn bitmaps(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<Bitmap>, Err
 }
 
 /// Makes a spare of each sound, persistent bitmap of these block nodes.
-pub(super) fn make(job: &mut Connection, domain: &Domain, nodes: &[Value]) -> Result<(), Error> {
-    use_up(job, domain)?;
+pub(super) fn make(
+    job: &mut Connection,
+    domain: &Domain,
+    (shared, mut copied): (&[Value], &[Value]),
+) -> Result<(), Error> {
+    use_up_all(job, domain)?;
     give_file(domain, MARK, &[])?;
-    let mut all = bitmaps(job, domain)?;
-    all.retain(|it| it.persistent && !it.inconsistent && nodes.contains(&it.node));
-    let copies = all.iter().flat_map(|it| it.copy_to(&format!("{SPARE}{}", it.name), false));
-    transact(job, domain, &Vec::from_iter(copies))
+    // A host whose disk is full must still be drained.
+    if !copied.is_empty() && with_room(|| write(&record(domain.uuid, STORED), &[(); 0])).is_err() {
+        copied = &[];
+    }
+    let mut actions = Vec::new();
+    for bitmap in bitmaps(job, domain)? {
+        let is_copied = copied.contains(&bitmap.node);
+        if bitmap.persistent && !bitmap.inconsistent && (is_copied || shared.contains(&bitmap.node))
+        {
+            actions.extend(bitmap.copy_to(&format!("{SPARE}{}", bitmap.name), is_copied));
+        }
+    }
+    transact(job, domain, &actions)
 }
 
 /// Replaces each inconsistent bitmap by its spare, and removes the other spares. Call it once a guest
 /// that stays has its disks again. It may be repeated or cut short.
 pub(crate) fn use_up(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let Some(mark) = find_mark(domain) else { return Ok(()) };
+    use_up_all(libvirt, domain)?;
+    _ = fs::remove_file(mark);
+    Ok(())
+}
+
+fn use_up_all(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
     while let Some(actions) = next_transaction(&bitmaps(libvirt, domain)?) {
         transact(libvirt, domain, &actions)?;
     }
-    _ = fs::remove_file(mark);
     Ok(())
+}
+
+/// Uses up the spares that a move has left in images, once their guest runs and no move needs them. A domain
+/// that `may_come_back` can have lost its definition for now. With no record, it asks nothing of libvirt.
+pub(crate) fn use_up_stored(
+    host: &Libvirt,
+    may_come_back: impl Fn(Uuid) -> bool,
+) -> io::Result<()> {
+    let is_done = |uuid| {
+        let libvirt = &mut host.connect()?;
+        let Some(domain) = libvirt.all_domains()?.into_iter().find(|known| known.uuid == uuid)
+        else {
+            return Ok(!may_come_back(uuid));
+        };
+        // Only then is QEMU sure to have its images active.
+        while libvirt.state(&domain)? == State::Running && !may_exist(&domain) {
+            let actions = next_transaction(&bitmaps(libvirt, &domain)?);
+            // A move that has just begun makes its mark before its spares.
+            match actions {
+                _ if may_exist(&domain) => break,
+                Some(actions) => transact(libvirt, &domain, &actions)?,
+                None => return Ok(true),
+            }
+        }
+        Ok::<_, Error>(false)
+    };
+    let mut outcome = Ok(());
+    for (uuid, record) in all_records(STORED) {
+        let is_done = is_done(uuid).map_err(io::Error::other);
+        outcome = outcome
+            .and(is_done.and_then(|done| if done { fs::remove_file(record) } else { Ok(()) }));
+    }
+    outcome
 }
 
 /// Call it before an operator resumes a guest that may have written to its images on another host. The
@@ -112,7 +171,8 @@ pub fn mark_all_dirty(host: &Libvirt, domain: &Domain) -> Result<(), Error> {
     }
     let libvirt = &mut host.connect()?;
     let all = bitmaps(libvirt, domain)?;
-    for spare in all.iter().filter(|it| it.name.starts_with(SPARE)) {
+    // No other host has written to a disk that is copied.
+    for spare in all.iter().filter(|it| it.name.starts_with(SPARE) && !it.persistent) {
         match full_bitmap::fill(libvirt, domain, (&spare.node, &spare.name), &spare.bytes) {
             // libvirt then refuses that backup.
             Err(Error::Monitor(_)) => transact(libvirt, domain, &spare.remove())?,
@@ -143,6 +203,10 @@ fn find_mark(domain: &Domain) -> Option<PathBuf> {
 fn next_transaction(all: &[Bitmap]) -> Option<Vec<Value>> {
     all.iter().find_map(|copy| {
         let original = |name| all.iter().find(|it| it.node == copy.node && it.name == name);
+        // Its QEMU was killed.
+        if copy.inconsistent && [SPARE, REPLACEMENT].iter().any(|own| copy.name.starts_with(own)) {
+            return Some(copy.remove());
+        }
         if let Some(name) = copy.name.strip_prefix(REPLACEMENT) {
             return Some(match original(name) {
                 None => copy.rename_to(name, true),
@@ -151,8 +215,9 @@ fn next_transaction(all: &[Bitmap]) -> Option<Vec<Value>> {
             });
         }
         let name = copy.name.strip_prefix(SPARE)?;
-        Some(match original(name).is_some_and(|it| it.inconsistent) {
-            true => copy.rename_to(&format!("{REPLACEMENT}{name}"), false),
+        // An image lists a new bitmap only once that has been stored.
+        Some(match original(name).map_or(copy.persistent, |it| it.inconsistent) {
+            true => copy.rename_to(&format!("{REPLACEMENT}{name}"), copy.persistent),
             false => copy.remove(),
         })
     })
