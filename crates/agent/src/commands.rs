@@ -8,6 +8,7 @@ mod power;
 mod proxied;
 mod rehearsal;
 mod resolve;
+mod steps;
 mod stop;
 mod verdicts;
 
@@ -16,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report};
+use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report, boot_of};
 use decant_api::{
     Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState,
 };
@@ -39,6 +40,7 @@ use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::metrics::Totals;
 use crate::moving::{Moving, from_engine, internal};
 use crate::sampler::Sampler;
+use crate::steps::Steps;
 use crate::strangers::{self, Doubt, Strangers};
 use crate::vm_locks::VmLocks;
 
@@ -77,6 +79,7 @@ pub struct Agent {
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub start_lock: StartLock,
     shut_down: ShutDown,
+    steps: Option<Steps>,
     pub totals: Mutex<Totals>,
     pub gate: Arc<FenceGate>,
     pub changes: watch::Sender<()>,
@@ -90,6 +93,7 @@ impl Agent {
         changes: watch::Sender<()>,
     ) -> Self {
         let (boot, term) = (host.files.boot.clone(), config.state_dir.join("term"));
+        let steps = config.steps.as_ref().map(|commands| Steps::recover(commands, boot_of(&boot)));
         let gate = FenceGate::new(boot, term, config.term_file.clone());
         let (engine, engines) = (host.engine.clone(), Mutex::default());
         config.vmm.libvirt.iter().for_each(|libvirt| Engines::refresh(&engines, libvirt, None));
@@ -109,6 +113,7 @@ impl Agent {
                 .as_ref()
                 .map(|_| StartLock::recover())
                 .unwrap_or_default(),
+            steps,
             config,
             host,
             engine,
@@ -228,6 +233,7 @@ impl Agent {
             was_drained,
             shut_down: self.shut_down.list(),
             is_shutdown_scheduled: crate::shutdown::is_scheduled(),
+            steps: self.steps.as_ref().map(Steps::show),
             cloud: self.cloud.lock().clone(),
             traits: Some(facts.traits),
             needs: facts.needs,
@@ -272,6 +278,7 @@ impl Agent {
     }
 
     fn boot(&self, spec: &VmSpec) -> Result<Vm, Problem> {
+        self.check_not_on_trial()?;
         let launcher = self.launcher(spec)?;
         let (host, admitted) = self.admit(|inventory, space_mib| {
             inventory.admit_boot(spec, launcher.kind(), space_mib, now_ms())
@@ -362,7 +369,7 @@ impl Agent {
             None if is_impossible(epoch, now_ms()) => {
                 Err(RequestError::ImpossibleEpoch { vm, epoch }.into())
             }
-            None => self.check_not_stopping().map(|()| None),
+            None => self.check_not_stopping().and(self.check_not_on_trial()).map(|()| None),
             repeated => Ok(repeated),
         }
     }

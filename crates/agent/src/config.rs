@@ -13,6 +13,7 @@ use decant_vmm::cgroup::Cgroups;
 use serde::Deserialize;
 
 use crate::Error;
+use crate::steps::StepCommands;
 
 /// A socket's path has at most 107 bytes, and the rest is needed for the part under `state_dir`.
 const MAX_STATE_DIR_BYTES: usize = 75;
@@ -75,6 +76,11 @@ pub struct Config {
     // journal/bug-n1-drained-with-unlisted-guests.md.
     #[serde(default)]
     pub ignored_guests: Vec<String>,
+    /// The programs by which this host patches itself.
+    // Lets one command patch a fleet, with no key to this host on any controller. Off here because it
+    // lets a controller install a kernel and reboot the host. Turn it on unless hosts are patched
+    // another way, as the package's example does. See journal/host-steps.md.
+    pub steps: Option<StepCommands>,
     /// The VMMs that the agent may use.
     #[serde(default)]
     pub vmm: Vmms,

@@ -28,6 +28,7 @@ mod recovery;
 mod routes;
 mod sampler;
 mod shutdown;
+mod steps;
 mod strangers;
 mod vm_locks;
 
@@ -47,6 +48,7 @@ use crate::commands::Agent;
 pub use crate::config::{Config, Vmms};
 use crate::domains::FormerMoves;
 use crate::files::Files;
+pub use crate::steps::{StepCommands, UnfitProgram, run_step};
 
 /// Why an agent cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -198,6 +200,7 @@ pub async fn run(
         Agent::keep_surveying,
         Agent::keep_looking,
         Agent::keep_settling,
+        Agent::keep_following_steps,
     ] {
         let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
         BACKGROUND.run("agent", move || {

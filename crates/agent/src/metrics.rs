@@ -192,6 +192,12 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
         ("state", VmState::ALL),
         states,
     );
+    scrape.gauges(
+        "decant_agent_kernel_info",
+        "1 for the kernel that this host runs.",
+        ["kernel"],
+        report.kernel.iter().map(|kernel| ([kernel.clone()], 1.0)),
+    );
     let living = report.vms.iter().filter(|vm| vm.state != VmState::Failed);
     let used_mib: u64 = living.map(|vm| vm.spec.memory_mib).sum();
     scrape.gauge(

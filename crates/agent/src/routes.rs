@@ -13,6 +13,7 @@ use decant_api::agent::{
     Watermark,
 };
 use decant_api::disks::{Finding, Image};
+use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
 use decant_http::{
@@ -43,6 +44,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::SHUT_DOWN_DOMAIN, shut_down_domain)
         .on(route::FORGET_SHUTDOWN, forget_shutdown)
         .on(route::START_DOMAIN, start_domain)
+        .on(route::RUN_STEP, run_step)
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
@@ -162,6 +164,10 @@ async fn forget_shutdown(access: Access, Path(uuid): Path<String>) -> Result<(),
 
 async fn start_domain(access: Access, Path(uuid): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.start_domain(&uuid)).await.map(drop)
+}
+
+async fn run_step(access: Access, Json(order): Json<StepOrder>) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.run_step(&order)).await.map(drop)
 }
 
 async fn mark_disks(access: Access, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::disks::Image;
+use crate::steps::HostSteps;
 use crate::traits::{DomainNeeds, FreeDisk, Traits};
 pub use crate::verdict::{Doubt, Verdict};
 use crate::{Migration, MigrationId, Parameters, Phase, Stats, Vm, VmSpec};
@@ -87,6 +88,9 @@ pub struct Report {
     /// Whether `shutdown` has been told to reboot the host, or to switch it off, at some later time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shutdown_scheduled: bool,
+    /// The steps by which the host patches itself, if it has any. Absent from a delta if they have not changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub steps: Option<HostSteps>,
     /// The cloud that places VMs on this host, and how that is known. A controller puts none here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cloud: Option<String>,
@@ -226,6 +230,7 @@ impl Delta {
             engine_refusals: new.engine_refusals.clone(),
             cloud: new.cloud.clone(),
             shut_down: new.shut_down.clone(),
+            steps: new.steps.as_ref().filter(|_| new.steps != old.steps).cloned(),
             traits: new.traits.as_ref().filter(|_| new.traits != old.traits).cloned(),
             needs: new.needs.as_ref().filter(|_| new.needs != old.needs).cloned(),
             definitions: new

@@ -34,6 +34,9 @@ pub struct Host {
     /// The agent's release, once it has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<String>,
+    /// The host's kernel, as `uname -r` gave it when its agent last answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<String>,
     /// Whether the host's agent answers.
     pub reachable: bool,
     /// Why the agent does not answer.

@@ -67,6 +67,8 @@ list_query! {
         /// Only the hosts in this state.
         #[param(inline)]
         state: HostState,
+        /// Only the hosts that are not known to run this kernel.
+        not_on: String,
     }
 }
 
@@ -156,7 +158,9 @@ impl HostQuery {
             HostState::Unreachable => !host.reachable,
             _ => state == HostState::of(host),
         };
-        (self.rack.is_none() || self.rack == host.rack) && self.state.is_none_or(is_in)
+        (self.rack.is_none() || self.rack == host.rack)
+            && self.state.is_none_or(is_in)
+            && self.not_on.as_ref().is_none_or(|kernel| host.is_not_on(kernel))
     }
 }
 

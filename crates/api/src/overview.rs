@@ -39,6 +39,9 @@ pub struct HostSummary {
     pub migration_address: Option<std::net::IpAddr>,
     /// The host's condition.
     pub condition: Condition,
+    /// The host's kernel, as `uname -r` gave it when its agent last answered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kernel: Option<String>,
     /// What Nova says of the host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub compute_service: Option<crate::controller::ComputeService>,
@@ -64,7 +67,7 @@ pub struct HostSummary {
 pub enum Condition {
     /// The host takes VMs.
     InService,
-    /// The host takes VMs, and the latest rollout has patched it.
+    /// The host takes VMs, and the latest rollout has patched it. One that came back on the same kernel is `in-service`.
     Patched,
     /// The host takes no further VM.
     Cordoned,

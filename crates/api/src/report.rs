@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::exposure::Exposure;
 use crate::overview::MigrationSummary;
 use crate::rollout::{State, Turn};
 
@@ -34,6 +35,9 @@ pub struct NightReport {
     pub rollout: Option<State>,
     /// The time zone of that rollout's windows.
     pub time_zone: Option<String>,
+    /// Who is not on that rollout's kernel now, if it names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposure: Option<Exposure>,
     /// The sums of the period's moves.
     pub totals: MoveTotals,
     /// That rollout's hosts, by name.
@@ -55,6 +59,9 @@ pub struct ReportedHost {
     pub turn: Turn,
     /// The kernel that the host's agent last reported to this leader.
     pub kernel: Option<String>,
+    /// See [`Member::is_kernel_unchanged`](crate::rollout::Member::is_kernel_unchanged).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_kernel_unchanged: bool,
     /// The domains that are defined on the host, and shut off.
     pub shut_off: Vec<String>,
 }

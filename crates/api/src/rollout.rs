@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 
 pub use crate::controller::Unmovable;
 use crate::controller::{Blocker, is_default};
+use crate::exposure::Exposure;
+use crate::steps::Reboot;
 
 /// Starts a rollout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -58,12 +60,16 @@ pub struct Policy {
     /// When hosts may be out. With `null`, at any time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub schedule: Option<Schedule>,
-    /// The most hosts that the controller's `install_hook` runs for at once. With `null`, a tenth.
+    /// The most hosts that install the patch at once. With `null`, a tenth.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_installing: Option<usize>,
     /// What to do about VMs that cannot move.
     #[serde(skip_serializing_if = "is_default")]
     pub unmovable: Unmovable,
+    /// Has each host patch itself by its own steps, and reboot in this way. The controller's
+    /// `install_hook` and `patch_hook` are then not run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_steps: Option<Reboot>,
 }
 
 /// What a patched host must pass before it returns to service, besides the controller's `check_hook`.
@@ -143,7 +149,7 @@ pub struct Window {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Turn {
-    /// When the `install_hook` succeeded.
+    /// When its install step or the `install_hook` succeeded.
     pub installed_ms: Option<u64>,
     /// When the host was last taken out.
     pub out_ms: Option<u64>,
@@ -151,7 +157,7 @@ pub struct Turn {
     pub drained_ms: Option<u64>,
     /// When it was handed over to be patched.
     pub handed_over_ms: Option<u64>,
-    /// When its hook succeeded, or the operator said `done`.
+    /// When its hook succeeded, the operator said `done`, or its own steps brought it back.
     pub patched_ms: Option<u64>,
     /// When it returned to service.
     pub back_ms: Option<u64>,
@@ -164,6 +170,15 @@ pub struct Turn {
     /// The VMs that were on it, if it was patched and then crashed, rebooted or fell silent.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub vms_at_failure: Vec<String>,
+    /// What came of each try to boot the new kernel that failed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub fallbacks: Vec<String>,
+    /// The patch has failed, and the host is healthy on its old kernel. So the failure does not cordon it.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stays_in_service: bool,
+    /// The last lines of the step that runs; or else of the step or hook that failed, or that rebooted the host.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub last_lines: Vec<String>,
 }
 
 impl Default for Policy {
@@ -204,6 +219,10 @@ impl Default for Policy {
             schedule: None,
             max_installing: None,
             unmovable: Unmovable::Block,
+            // Patches a fleet with no hook, no key to any host, and a way back from a bad kernel. Off
+            // because it installs packages and reboots, which only the operator can ask for. Set it
+            // unless hosts are patched another way. See journal/host-steps.md.
+            host_steps: None,
         }
     }
 }
@@ -227,7 +246,7 @@ pub struct Rollout {
     /// The hosts that the rollout has left out, by name. They are not among `hosts`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<Skipped>,
-    /// Why no further host is taken out, if that is for the canaries or the schedule.
+    /// Why no further host is taken out, if that is for the canaries, the schedule or the `gate_hook`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waits_for: Option<String>,
     /// The first window that has time left for another host's turn.
@@ -236,6 +255,9 @@ pub struct Rollout {
     /// When the rollout should finish, at its pace so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_end_ms: Option<u64>,
+    /// Who is not on the rollout's kernel now, if it names one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exposure: Option<Exposure>,
 }
 
 /// A host that a rollout has left out.
@@ -282,7 +304,10 @@ pub struct Member {
     /// The host has failed, and an operator has uncordoned it since.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_uncordoned: bool,
-    /// The host's times and kernels. An overview leaves them out.
+    /// The host is `patched`, and has rebooted into the kernel that it had, which the rollout did not name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_kernel_unchanged: bool,
+    /// The host's times and kernels. An overview has them only if the host has failed, fallen back or printed something.
     #[serde(default, skip_serializing_if = "is_default")]
     pub turn: Turn,
 }
@@ -305,7 +330,7 @@ pub enum Stage {
     Returning,
     /// The host is back in service.
     Patched,
-    /// The host stays cordoned until an operator uncordons it.
+    /// The host stays cordoned until an operator uncordons it, unless its turn says that it `stays_in_service`.
     Failed {
         /// Why the host failed.
         reason: String,

@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::controller::{Unmovable, is_default};
 use crate::migration::{is_default_brownout, is_default_throttle};
 use crate::rollout::{Checks, Policy, Schedule};
+use crate::steps::Reboot;
 use crate::{Parameters, VmSpec};
 
 /// A value that has an on-disk format.
@@ -97,6 +98,8 @@ struct LaterGoals {
     max_installing: Option<usize>,
     #[serde(default, skip_serializing_if = "is_default", with = "self")]
     unmovable: Unmovable,
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "self")]
+    host_steps: Option<Reboot>,
 }
 
 trait HasGoals {
@@ -149,6 +152,7 @@ impl HasGoals for Policy {
             schedule: self.schedule.take(),
             max_installing: self.max_installing.take(),
             unmovable: std::mem::take(&mut self.unmovable),
+            host_steps: self.host_steps.take(),
             ..LaterGoals::default()
         }
     }
@@ -158,6 +162,7 @@ impl HasGoals for Policy {
         (self.links_per_uplink, self.headroom_mib) = (later.links_per_uplink, later.headroom_mib);
         (self.checks, self.schedule) = (later.checks, later.schedule);
         (self.max_installing, self.unmovable) = (later.max_installing, later.unmovable);
+        self.host_steps = later.host_steps;
     }
 }
 

@@ -129,6 +129,9 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
     },
+    /// Run one of this host's steps, and record its end. The agent runs it in a unit of its own
+    #[command(hide = true)]
+    RunStep { records: PathBuf, id: u64 },
     /// Judge the backing chains in the XML on standard input. libvirt's hook runs it as a domain starts
     #[command(hide = true)]
     CheckChains,
@@ -193,6 +196,8 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             doctor::check_host(&config);
             Ok(())
         }
+        Command::RunStep { records, id } => decant_agent::run_step(&records, id)
+            .map_err(|error| Error::Failed(format!("{}: {error}", records.display()))),
         Command::CheckChains => std::io::read_to_string(std::io::stdin())
             .map_err(Into::into)
             .and_then(decant_domain::Libvirt::check_chains)

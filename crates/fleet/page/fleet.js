@@ -9,6 +9,8 @@ const SIGNS = {
 };
 // Up to this many hosts, tiles have room for names.
 const NAMED = 48;
+// Up to this many hosts of a kernel are named.
+const NAMED_BY_KERNEL = 8;
 
 const naturally = new Intl.Collator("en", { numeric: true }).compare;
 const sum = (hosts, key) => hosts.reduce((total, host) => total + host[key], 0);
@@ -22,15 +24,16 @@ export function showFleet({ hosts, unhealthy_vms }) {
   show("totals", `${count(hosts.length, "host")}, ${memory} in use`);
   descriptions = new Map(hosts.map((host) => [host.host, describe(host) + describeService(host.compute_service)]));
   showLegend(hosts);
+  showKernels(hosts);
   showGrid(hosts);
   showHost();
   showTrouble(hosts, unhealthy_vms);
 }
 
-function describe({ host, condition, vms, used_mib, capacity_mib, shut_off, migration_address }) {
+function describe({ host, condition, kernel, vms, used_mib, capacity_mib, shut_off, migration_address }) {
   const network = migration_address ? `; VMs arrive at ${migration_address}` : "";
   const left = shut_off ? `; shut off, and left there: ${shut_off.join(", ")}` : "";
-  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${network}${left}`;
+  return `${host}: ${condition}, ${count(vms, "VM")}, ${mebibytes(used_mib)} of ${mebibytes(capacity_mib)}${network}${left}${kernel ? `; kernel ${kernel}` : ""}`;
 }
 
 function describeService(service) {
@@ -42,6 +45,15 @@ function showLegend(hosts) {
   const entry = (condition) =>
     make("span", {}, make("span", { class: `tile ${condition}` }, SIGNS[condition]), `${groups[condition].length} ${condition}`);
   show("legend", ...Object.keys(SIGNS).filter((condition) => groups[condition]).map(entry));
+}
+
+function showKernels(hosts) {
+  const kernels = [...Map.groupBy(hosts.filter((host) => host.kernel), (host) => host.kernel)].sort(([a], [b]) => naturally(b, a));
+  const toRow = ([kernel, members]) => {
+    const names = members.length <= NAMED_BY_KERNEL ? `: ${members.map((host) => host.host).join(", ")}` : "";
+    return make("div", {}, `Kernel ${kernel} has ${count(sum(members, "vms"), "VM")} on ${count(members.length, "host")}${names}`);
+  };
+  show("kernels", ...kernels.map(toRow));
 }
 
 function showGrid(hosts) {

@@ -12,18 +12,42 @@ export function showRollout({ rollout, now_ms }) {
   const at = (...stages) => hosts.filter((host) => stages.includes(host.stage)).length;
   const [reason, clock] = [rollout.reason ?? rollout.waits_for, clockOf(rollout.policy.schedule?.time_zone)];
   const out = at("draining", "patching", "returning");
+  const unchanged = hosts.filter((host) => host.is_kernel_unchanged).length;
+  const back = `${at("patched") - unchanged} of ${hosts.length} patched${unchanged ? `, ${unchanged} back on the same kernel` : ""}`;
   show(
     "rollout",
     make("p", {}, word(state), reason ? `: ${reason}. ` : ". ", outlook(rollout, now_ms, clock)),
+    ...exposure(rollout),
     meter(
       "hosts",
       STAGES.map((stage) => [stage, at(stage) / hosts.length]),
-      `${at("patched")} of ${hosts.length} patched, ${out} out, ${at("failed")} failed`,
+      `${back}, ${out} out, ${at("failed")} failed`,
     ),
     windowMeter(rollout, now_ms, clock),
     ...terms(rollout),
     ...[...Map.groupBy(hosts.filter((host) => host.waits_for), (host) => host.waits_for)].map(waiting),
+    ...remarks(hosts),
   );
+}
+
+function exposure({ exposure }) {
+  if (!exposure) return [];
+  const { kernel, hosts, silent_hosts, vms } = exposure;
+  const silent = silent_hosts ? `, counting ${count(silent_hosts, "silent host")}` : "";
+  const exposed = `${count(vms, "VM")} on ${count(hosts, "host")} ${vms === 1 ? "is" : "are"} not on ${kernel}${silent}.`;
+  return [make("p", { class: "exposure" }, hosts ? word("blocked", exposed) : word("patched", `Every host is on ${kernel}.`))];
+}
+
+// The hosts that have fallen back, or whose step or hook has printed something. Those that failed come first.
+function remarks(hosts) {
+  const notable = hosts.filter((host) => host.turn).sort((a, b) => (b.stage === "failed") - (a.stage === "failed"));
+  const toRow = ({ name, stage, reason, turn: { stays_in_service, fallbacks = [], last_lines = [] } }) => {
+    const isOver = stays_in_service && stage === "failed";
+    const causes = isOver ? [`it runs on with its old kernel: ${reason}`] : [reason, ...fallbacks].filter(Boolean);
+    const lines = last_lines.length ? make("pre", {}, last_lines.join("\n")) : "";
+    return row({}, `host ${name}`, word(stage, isOver ? "not patched" : stage), make("div", {}, causes.join("; "), lines));
+  };
+  return notable.length ? [make("div", { class: "list remarks" }, table(notable, toRow, "`decant rollout status`"))] : [];
 }
 
 // One line for all the hosts that wait for the same thing.
@@ -52,10 +76,11 @@ function windowMeter({ window, started_ms, ended_ms, policy: { window_ms, schedu
 }
 
 // What the rollout asks of its hosts beyond the defaults, and which it has left out.
-function terms({ skipped = [], policy: { checks, unmovable } }) {
+function terms({ skipped = [], policy: { checks, unmovable, host_steps } }) {
   const blocked = skipped.filter((host) => host.blocked_by);
   const patched = skipped.length - blocked.length;
   const sentences = [
+    host_steps && `Each host patches itself, and reboots by ${host_steps === "kexec" ? "kexec" : "a full boot"}.`,
     checks?.kernel && `A patched host must run kernel ${checks.kernel}.`,
     checks?.canaries && `Canaries: ${checks.canaries}, each healthy for ${time(checks.min_ready_ms)}.`,
     unmovable && `VMs that cannot move: ${unmovable}.`,

@@ -10,9 +10,10 @@ const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠
 /// A row for each host.
 pub fn hosts_csv(hosts: &[ReportedHost]) -> String {
     let head = "host,rack,stage,canary,installed,out,drained,handed_over,patched,back,\
-                kernel_before,kernel_after,kernel,shut_off,reason";
+                kernel_before,kernel_after,kernel,shut_off,reason,last_lines";
     let row = |host: &ReportedHost| {
-        let ReportedHost { name, rack, stage, reason, turn: it, kernel, shut_off } = host.clone();
+        let ReportedHost { name, rack, stage, reason, turn: it, kernel, shut_off, .. } =
+            host.clone();
         let times = [
             it.installed_ms,
             it.out_ms,
@@ -25,6 +26,7 @@ pub fn hosts_csv(hosts: &[ReportedHost]) -> String {
             .into_iter()
             .chain(times.map(|ms| ms.map(time)))
             .chain([it.kernel_before, it.kernel_after, kernel, Some(shut_off.join(" ")), reason])
+            .chain([Some(it.last_lines.join(" | "))])
             .map(Option::unwrap_or_default)
     };
     csv(head, hosts.iter().map(row))

@@ -237,6 +237,8 @@ async fn start_controller(etcd: &Etcd, certs: Option<&Path>) -> SocketAddr {
         patch_hook: Vec::new(),
         install_hook: Vec::new(),
         check_hook: Vec::new(),
+        gate_hook: Vec::new(),
+        event_hook: Vec::new(),
         courier: None,
         hook_dir: Default::default(),
         openstack: None,

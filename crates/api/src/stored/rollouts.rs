@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::controller::{Blocker, Unmovable};
 use crate::rebalance::Stranded;
 use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn};
+use crate::steps::Reboot;
 
 storable! {
     Policy => StoredPolicy,
@@ -12,6 +13,7 @@ storable! {
     Schedule => StoredSchedule,
     DailyWindow => StoredDailyWindow,
     Unmovable => StoredUnmovable,
+    Reboot => StoredReboot,
     Turn => StoredTurn,
     State => StoredState,
     Stranded => StoredStranded,
@@ -45,6 +47,8 @@ struct StoredPolicy {
     max_installing: Option<usize>,
     #[serde(skip)]
     unmovable: Unmovable,
+    #[serde(skip)]
+    host_steps: Option<Reboot>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +88,13 @@ enum StoredUnmovable {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Reboot", rename_all = "kebab-case")]
+enum StoredReboot {
+    Kexec,
+    Full,
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(remote = "Turn")]
 struct StoredTurn {
     installed_ms: Option<u64>,
@@ -97,6 +108,12 @@ struct StoredTurn {
     is_canary: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     vms_at_failure: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    fallbacks: Vec<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    stays_in_service: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    last_lines: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

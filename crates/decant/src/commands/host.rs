@@ -51,7 +51,9 @@ pub enum Command {
     /// Say that every host has been added again, after the store was lost or put back
     Confirm,
     /// List the hosts
-    #[command(after_help = "Example:\n  decant host list --rack r1 --state unreachable")]
+    #[command(
+        after_help = "Examples:\n  decant host list --rack r1 --state unreachable\n  decant host list --not-on 6.12.48+deb13-amd64"
+    )]
     List(super::lists::Hosts),
     /// Close a host to further VMs
     #[command(after_help = "Example:\n  decant host cordon a")]
@@ -128,8 +130,12 @@ impl Command {
                 output.done("the list of hosts is complete; VMs may be booted".into());
                 return Ok(());
             }
-            Self::List(hosts) => {
-                output.result(&hosts.list(controller).await?, |hosts| list(hosts));
+            Self::List(filters) => {
+                let hosts = filters.list(controller).await?;
+                output.result(&hosts, |hosts| list(hosts));
+                if !output.json {
+                    filters.exposure(&hosts, controller).await.into_iter().for_each(show::note);
+                }
                 return Ok(());
             }
             Self::Placement(command) => return command.run(session).await,
@@ -262,12 +268,13 @@ fn list(hosts: &[Host]) -> String {
             host.version.clone().unwrap_or("-".into()),
             host.qemu_version.clone().unwrap_or("-".into()),
             show::labels(&host.labels),
+            host.kernel.clone().unwrap_or("-".into()),
             note(host),
         ]
     };
     let head = [
         "NAME", "STATE", "VMS", "USED", "CAPACITY", "RACK", "ADDRESS", "VERSION", "QEMU", "LABELS",
-        "NOTE",
+        "KERNEL", "NOTE",
     ];
     table(head, hosts.iter().map(row))
 }

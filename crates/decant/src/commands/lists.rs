@@ -4,12 +4,13 @@ use std::num::NonZeroUsize;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use decant_api::controller::Host;
+use decant_api::exposure::Exposure;
 use decant_api::lists::{HostQuery, HostState, MigrationQuery, VmQuery};
 use decant_api::{Migration, Phase, Vm, VmState, word};
 use decant_http::{ControllerClient, Error};
 use serde::{Serialize, de::DeserializeOwned};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct Hosts {
     /// Only the hosts in this rack
     #[arg(long)]
@@ -17,6 +18,9 @@ pub struct Hosts {
     /// Only the hosts in this state
     #[arg(long, value_parser = one_of(HostState::ALL))]
     state: Option<HostState>,
+    /// Only the hosts that are not known to run this kernel
+    #[arg(long, value_name = "RELEASE")]
+    not_on: Option<String>,
     /// Only the first N, by name
     #[arg(long, value_name = "N")]
     limit: Option<NonZeroUsize>,
@@ -60,9 +64,24 @@ pub struct Migrations {
 const ENDS: [Phase; 3] = [Phase::Completed, Phase::Failed, Phase::Cancelled];
 
 impl Hosts {
-    pub async fn list(self, controller: &ControllerClient) -> Result<Vec<Host>, Error> {
-        let Self { rack, state, limit } = self;
-        controller.hosts_where(HostQuery { rack, state, limit, cursor: None }).await
+    pub async fn list(&self, controller: &ControllerClient) -> Result<Vec<Host>, Error> {
+        let Self { rack, state, not_on, limit } = self.clone();
+        controller.hosts_where(HostQuery { rack, state, not_on, limit, cursor: None }).await
+    }
+
+    /// For a list of the whole fleet: who is not on the kernel that was asked about, or else the latest rollout's.
+    pub async fn exposure(
+        &self,
+        listed: &[Host],
+        controller: &ControllerClient,
+    ) -> Option<Exposure> {
+        let facts = listed.iter().map(|host| (host.reachable, host.kernel.as_deref(), host.vms));
+        let is_whole = self.rack.is_none() && self.state.is_none() && self.limit.is_none();
+        match &self.not_on {
+            _ if !is_whole => None,
+            Some(kernel) => Some(Exposure::of(kernel, facts)),
+            None => controller.rollout().await.ok()?.exposure,
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use decant_api::rollout::{
     Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
     StartRollout, State, Unmovable,
 };
+use decant_api::steps::Reboot;
 
 use crate::session::{Session, Wait};
 use crate::show::rollout::{forecast, headline, outlook, stage, status};
@@ -18,10 +19,12 @@ const DRY_RUN_PATCH_MS: u64 = 15 * 60_000;
 pub enum Command {
     /// Drain, patch and bring back hosts, as many at once as there is room for
     #[command(after_help = "\
-The controller's `patch_hook` patches and reboots each drained host. Without one, do that yourself
-when a host is handed over. Once it has rebooted, say `decant rollout done HOST`.
+With `--reboot`, each host installs the patch and reboots by its own steps. Otherwise the controller's
+`patch_hook` does that for each drained host. Without one, do it yourself when a host is handed over,
+and say `decant rollout done HOST` once it has rebooted.
 
 Examples:
+  decant rollout start --kernel 6.12.48+deb13-amd64 --reboot kexec
   decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run
   decant rollout start --canaries 2 --kernel 6.12.48+deb13-amd64 --skip-patched
   decant rollout start --start-time 22:00 --end-time 06:00 --time-zone Europe/Berlin")]
@@ -94,7 +97,11 @@ pub struct Start {
     // Off by default: see `Checks` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "RELEASE")]
     kernel: Option<String>,
-    /// Skip the hosts that run that kernel already
+    /// Have each host install that kernel and boot it, by `kexec` or a `full` boot; with no `--kernel`, upgrade all its packages
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "HOW", value_parser = parse_reboot, conflicts_with = "no_reboot")]
+    reboot: Option<Reboot>,
+    /// Skip the hosts that run that kernel already, as `--reboot` does anyway
     // Off by default: see `Checks` in crates/api/src/rollout.rs.
     #[arg(long, requires = "kernel")]
     skip_patched: bool,
@@ -103,7 +110,7 @@ pub struct Start {
     // Use it once you have read the doctor's findings. See journal/unattended-rollouts.md.
     #[arg(long)]
     no_doctor: bool,
-    /// Give up on a host whose checks have failed for so long [default: 5m]
+    /// Give up on a host whose checks have failed for so long; with `--reboot`, also a new kernel's time to pass them [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     check_timeout: Option<u64>,
     /// Patch so many hosts first, and pause at any failure until they are back
@@ -113,7 +120,7 @@ pub struct Start {
     /// How long a canary must keep passing its checks before it returns [default: 10m]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "canaries")]
     min_ready: Option<u64>,
-    /// Hosts that the controller's `install_hook` runs for at once; by default a tenth
+    /// Hosts that install the patch at once; by default a tenth
     #[arg(long, value_name = "N")]
     max_installing: Option<usize>,
     /// What to do about VMs that cannot move: `block`, `skip` their hosts, or `shut-down` and start them again
@@ -146,6 +153,10 @@ pub struct Start {
 
 pub fn parse_unmovable(text: &str) -> Result<Unmovable, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "give `block`, `skip` or `shut-down`")
+}
+
+fn parse_reboot(text: &str) -> Result<Reboot, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "give `kexec` or `full`")
 }
 
 impl Command {
@@ -230,7 +241,7 @@ impl Start {
             checks: Checks {
                 doctor: !self.no_doctor,
                 kernel: self.kernel.clone(),
-                skip_patched: self.skip_patched,
+                skip_patched: self.skip_patched || self.reboot.is_some() && self.kernel.is_some(),
                 timeout_ms: self.check_timeout.unwrap_or(default.timeout_ms),
                 canaries: self.canaries.unwrap_or(default.canaries),
                 min_ready_ms: self.min_ready.unwrap_or(default.min_ready_ms),
@@ -238,6 +249,7 @@ impl Start {
             schedule,
             max_installing: self.max_installing,
             unmovable: self.unmovable,
+            host_steps: self.reboot,
         })
     }
 }

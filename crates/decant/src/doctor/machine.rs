@@ -36,6 +36,7 @@ pub fn agent(path: &Path) -> Vec<Finding> {
     ];
     findings.extend(huge_pool(config.capacity_mib).map(|pool| pool.of("huge pages")));
     findings.extend(cgroups(&config).map(|it| it.of("cgroup")));
+    findings.extend(config.steps.as_ref().map(|commands| steps(commands).of("steps")));
     findings.extend(super::bonds::check(Path::new(NETWORK_DEVICES)));
     findings
         .extend(config.vmm.launchers.iter().map(|(name, it)| vmm(it).of(format!("vmm.{name}"))));
@@ -60,6 +61,8 @@ pub async fn controller(path: &Path) -> Vec<Finding> {
     findings.extend(config.patch_hook.first().map(|hook| program(hook).of("patch_hook")));
     findings.extend(config.install_hook.first().map(|hook| program(hook).of("install_hook")));
     findings.extend(config.check_hook.first().map(|hook| program(hook).of("check_hook")));
+    findings.extend(config.gate_hook.first().map(|hook| program(hook).of("gate_hook")));
+    findings.extend(config.event_hook.first().map(|hook| program(hook).of("event_hook")));
     if let Some(etcd) = &config.etcd {
         findings.push(etcd.check().await.map_or_else(failed, |()| ok("it answers")).of("etcd"));
     }
@@ -144,6 +147,10 @@ fn state_dir(dir: &Path) -> Outcome {
         ));
     }
     ok(format!("{dir} is on a tmpfs"))
+}
+
+fn steps(commands: &decant_agent::StepCommands) -> Outcome {
+    commands.check().map_or_else(warning, |()| ok("this host can patch itself"))
 }
 
 fn cgroups(config: &decant_agent::Config) -> Option<Outcome> {

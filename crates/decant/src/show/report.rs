@@ -6,6 +6,7 @@ use std::time::Duration;
 use decant_api::report::{MoveTotals, NightReport, PastMove, ReportedHost};
 use decant_fleet::export::printable;
 
+use super::rollout::quote;
 use super::{Clock, table, word};
 use crate::units;
 
@@ -22,14 +23,19 @@ pub fn summary(report: &NightReport) -> String {
     )];
     lines.extend(gap(report));
     let mut stages = BTreeMap::<_, usize>::new();
-    report.hosts.iter().for_each(|host| *stages.entry(&host.stage).or_default() += 1);
+    report.hosts.iter().for_each(|host| *stages.entry(stage_of(host)).or_default() += 1);
     if let Some(state) = report.rollout.as_ref().filter(|_| !stages.is_empty()) {
         let counts = Vec::from_iter(stages.iter().map(|(stage, count)| format!("{count} {stage}")));
         lines.push(format!("Rollout {}. Hosts: {}", word(state), counts.join(", ")));
     }
+    lines.extend(report.exposure.iter().map(|sum| format!("Now {sum}")));
     lines.extend(totals(&report.totals));
-    lines.extend(report.hosts.iter().filter_map(|ReportedHost { name, stage, reason, .. }| {
-        Some(printable(&format!("Host {name}, {stage}: {}", reason.as_ref()?)))
+    lines.extend(report.hosts.iter().filter_map(|host| {
+        let ReportedHost { name, reason, turn, .. } = host;
+        let fallbacks = turn.fallbacks.iter().filter(|_| !turn.stays_in_service);
+        let remarks = Vec::from_iter(reason.iter().chain(fallbacks).map(String::as_str)).join("; ");
+        let line = printable(&format!("Host {name}, {}: {remarks}", stage_of(host)));
+        (!remarks.is_empty() || !turn.last_lines.is_empty()).then(|| line + &quote(turn))
     }));
     let stricken = report.hosts.iter().filter(|host| !host.turn.vms_at_failure.is_empty());
     lines.extend(stricken.map(|ReportedHost { name, turn, .. }| {
@@ -37,6 +43,10 @@ pub fn summary(report: &NightReport) -> String {
         printable(&format!("VMs that were on host {name} when it failed: {vms}"))
     }));
     lines.join("\n")
+}
+
+fn stage_of(host: &ReportedHost) -> &str {
+    if host.is_kernel_unchanged { "back on the same kernel" } else { &host.stage }
 }
 
 /// A warning, if the report lacks moves.
@@ -81,10 +91,11 @@ fn totals(totals: &MoveTotals) -> impl Iterator<Item = String> {
 }
 
 fn host_table(hosts: &[ReportedHost], clock: &Clock) -> String {
-    let row = |ReportedHost { name, stage, turn, kernel, shut_off, .. }: &ReportedHost| {
+    let row = |host: &ReportedHost| {
+        let (ReportedHost { name, turn, kernel, shut_off, .. }, stage) = (host, stage_of(host));
         [
             Some(name.clone()),
-            Some(if turn.is_canary { format!("{stage}, canary") } else { stage.clone() }),
+            Some(if turn.is_canary { format!("{stage}, canary") } else { stage.into() }),
             turn.out_ms.map(|ms| clock.show(ms, DATE_AND_TIME)),
             between(turn.out_ms, turn.drained_ms),
             between(turn.handed_over_ms, turn.back_ms),

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State};
+use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State, Turn};
+use decant_fleet::export::printable;
 
 use super::{Clock, blockers, doubts, refusals, table};
 use crate::units;
@@ -18,10 +19,16 @@ pub fn headline(rollout: &Rollout) -> String {
     };
     let count =
         |wanted: fn(&Stage) -> bool| rollout.hosts.iter().filter(|it| wanted(&it.stage)).count();
+    let unchanged = rollout.hosts.iter().filter(|host| host.is_kernel_unchanged).count();
     format!(
-        "rollout {state}: {} of {} hosts patched, {} out, {} failed",
-        count(|stage| *stage == Stage::Patched),
+        "rollout {state}: {} of {} hosts patched, {}{} out, {} failed",
+        count(|stage| *stage == Stage::Patched) - unchanged,
         rollout.hosts.len(),
+        if unchanged > 0 {
+            format!("{unchanged} back on the same kernel, ")
+        } else {
+            String::new()
+        },
         count(|stage| matches!(stage, Stage::Draining | Stage::Patching | Stage::Returning)),
         count(|stage| matches!(stage, Stage::Failed { .. })),
     )
@@ -31,9 +38,11 @@ pub fn headline(rollout: &Rollout) -> String {
 pub fn status(rollout: &Rollout) -> String {
     let notable = rollout.hosts.iter().filter(|host| match &host.stage {
         Stage::Waiting { blockers } => !blockers.is_empty() || host.waits_for.is_some(),
-        stage => *stage != Stage::Patched,
+        Stage::Patched => !(host.turn.fallbacks.is_empty() && host.turn.last_lines.is_empty()),
+        _ => true,
     });
-    headline(rollout) + &outlook(rollout) + &members(notable) + &skipped(rollout)
+    let exposure = String::from_iter(rollout.exposure.iter().map(|sum| format!("\n{sum}")));
+    headline(rollout) + &exposure + &outlook(rollout) + &members(notable) + &skipped(rollout)
 }
 
 /// A line each for what the rollout waits for, its window and its forecast.
@@ -59,18 +68,27 @@ fn skipped(Rollout { skipped, .. }: &Rollout) -> String {
     }
 }
 
-pub fn stage(Member { stage, waits_for, is_uncordoned, .. }: &Member) -> String {
+pub fn stage(host: &Member) -> String {
+    let Member { stage, waits_for, is_uncordoned, is_kernel_unchanged, turn, .. } = host;
     let stage = match stage {
         Stage::Waiting { blockers: none } if none.is_empty() => "waiting".into(),
         Stage::Waiting { blockers: some } => format!("blocked: {}", blockers(some, "\n    ")),
         Stage::Draining => "draining".into(),
         Stage::Patching => "drained, and handed over to be patched".into(),
         Stage::Returning => "awaited back from its patching".into(),
+        Stage::Patched if *is_kernel_unchanged => "back in service, on the same kernel".into(),
         Stage::Patched => "back in service".into(),
+        Stage::Failed { reason } if turn.stays_in_service => {
+            return format!("not patched, and runs on with its old kernel: {reason}");
+        }
         Stage::Failed { reason } if *is_uncordoned => {
             format!("failed, and has since been uncordoned: {reason}")
         }
         Stage::Failed { reason } => format!("failed, and left cordoned: {reason}"),
+    };
+    let stage = match turn.fallbacks.join(", and ") {
+        none if none.is_empty() => stage,
+        fallbacks => format!("{stage} ({fallbacks})"),
     };
     match waits_for {
         Some(why) => format!("{stage}: {why}"),
@@ -108,5 +126,10 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
 }
 
 fn members<'a>(hosts: impl Iterator<Item = &'a Member>) -> String {
-    hosts.map(|host| format!("\n{}: {}", host.name, stage(host))).collect()
+    hosts.map(|host| format!("\n{}: {}{}", host.name, stage(host), quote(&host.turn))).collect()
+}
+
+/// A step's or a hook's last lines, to follow a line about its host.
+pub fn quote(turn: &Turn) -> String {
+    turn.last_lines.iter().map(|line| format!("\n    | {}", printable(line))).collect()
 }

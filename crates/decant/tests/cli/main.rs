@@ -4,6 +4,7 @@ mod mishaps;
 mod mistakes;
 mod revocation;
 mod site;
+mod steps;
 mod units;
 mod vm_check;
 mod waiting;

@@ -2,20 +2,12 @@
 //!
 //! A check changes nothing, so unlike the other hooks it has no record, and any leader may repeat it.
 
-use std::io;
-use std::net::IpAddr;
-use std::process::{ExitStatus, Stdio};
-use std::time::Duration;
-
 use decant_api::ProblemKind;
 use decant_api::agent::FailedCheck;
-use tokio::process::Command;
 
+use super::brief_hook::{self, HookError};
 use super::leader::Leader;
 use crate::state;
-
-/// timeout(1) kills a hook after so long, even if this controller has died.
-const HOOK_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum CheckError {
@@ -25,14 +17,8 @@ pub(super) enum CheckError {
     Agent(#[from] decant_http::Error),
     #[error("{0}")]
     Path(decant_http::Error),
-    #[error("the rollout began with a `check_hook`, and the controller that leads has none")]
-    NoHook,
-    #[error("the check hook cannot be run: {0}")]
-    CannotRun(#[from] io::Error),
-    #[error("the check hook, or something that it started, did not end within {HOOK_LIMIT:?}")]
-    TimedOut,
-    #[error("the check hook ended with {0}{1}")]
-    Hook(ExitStatus, String),
+    #[error(transparent)]
+    Hook(#[from] HookError),
     #[error(transparent)]
     Fleet(#[from] state::Error),
 }
@@ -52,8 +38,9 @@ impl Leader {
         }
         self.check_migration_address(host).await?;
         if hook {
-            let ip = self.read(|fleet| fleet.host(host))?.address.ip();
-            run_hook(&self.setup.check_hook, host, ip).await?;
+            let ip = self.read(|fleet| fleet.host(host))?.address.ip().to_string();
+            let variables = [("DECANT_HOST", host), ("DECANT_HOST_IP", &ip)];
+            brief_hook::run("check", &self.setup.check_hook, &variables, &[]).await?;
         }
         Ok(())
     }
@@ -80,24 +67,6 @@ fn judge_path(answers: Vec<Result<(), decant_http::Error>>) -> Result<(), CheckE
     errors.into_iter().flatten().find(has_tried).map_or(Ok(()), |it| Err(CheckError::Path(it)))
 }
 
-async fn run_hook(words: &[String], host: &str, ip: IpAddr) -> Result<(), CheckError> {
-    if words.is_empty() {
-        return Err(CheckError::NoHook);
-    }
-    let mut command = Command::new("timeout");
-    command.args(["-s", "KILL", &(HOOK_LIMIT.as_secs() + 1).to_string()]).args(words);
-    command.env("DECANT_HOST", host).env("DECANT_HOST_IP", ip.to_string());
-    let child = command.stdin(Stdio::null()).stderr(Stdio::piped()).spawn()?;
-    let output = tokio::time::timeout(HOOK_LIMIT, child.wait_with_output()).await;
-    let output = output.map_err(|_| CheckError::TimedOut)??;
-    if output.status.success() {
-        return Ok(());
-    }
-    let complaints = String::from_utf8_lossy(&output.stderr);
-    let last = complaints.trim().lines().last().map(|line| format!(" ({line})"));
-    Err(CheckError::Hook(output.status, last.unwrap_or_default()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -112,19 +81,5 @@ mod tests {
         for answers in [vec![], vec![silent()], vec![unreached(), Ok(())]] {
             judge_path(answers).unwrap();
         }
-    }
-
-    #[tokio::test]
-    async fn only_a_hook_that_runs_and_exits_with_0_passes() {
-        let run = async |words: &[&str]| {
-            let words = Vec::from_iter(words.iter().map(|it| it.to_string()));
-            run_hook(&words, "a", [127, 0, 0, 1].into()).await.map_err(|it| it.to_string())
-        };
-        assert_eq!(run(&["true"]).await, Ok(()));
-        assert!(run(&[]).await.unwrap_err().contains("has none"));
-        assert!(run(&["/dev/null/hook"]).await.unwrap_err().contains("/dev/null/hook"));
-        let script = "echo first >&2; echo $DECANT_HOST $DECANT_HOST_IP >&2; exit 3";
-        let expected = "the check hook ended with exit status: 3 (a 127.0.0.1)";
-        assert_eq!(run(&["sh", "-c", script]).await, Err(expected.into()));
     }
 }

@@ -45,6 +45,16 @@ pub struct Config {
     // own. Set it for any rollout that nobody watches. See journal/unattended-rollouts.md.
     #[serde(default)]
     pub check_hook: Vec<String>,
+    /// A program that holds a rollout for as long as it fails, such as a check of Ceph's health.
+    // Keeps hosts in service while something else depends on them. Off because each site has its own
+    // dependencies. Set it if hosts also serve storage. See journal/host-steps.md.
+    #[serde(default)]
+    pub gate_hook: Vec<String>,
+    /// A program that gets each event on its standard input, as a line of JSON.
+    // Lets a site page someone, or power-cycle a host that has failed. Off because each site has its
+    // own tools. Set it for any rollout that nobody watches. See journal/host-steps.md.
+    #[serde(default)]
+    pub event_hook: Vec<String>,
     /// Where the hook's runs are recorded. It comes from the command line.
     #[serde(skip)]
     pub hook_dir: PathBuf,

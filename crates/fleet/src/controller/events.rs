@@ -12,6 +12,7 @@ use futures_util::{Stream, StreamExt, stream};
 use prometheus::{IntCounterVec, opts};
 use tokio::sync::watch;
 
+use super::brief_hook;
 use super::leader::{LOOK_FACTOR, Leader, MAX_LOOK_PACE};
 use super::term::now_ms;
 use crate::state::Fleet;
@@ -19,6 +20,9 @@ use crate::state::Fleet;
 const MAX_EVENTS: usize = 4096;
 /// The time between polls of the fleet, which is how often an agent reports on a migration.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the event hook is given the same events, and the first wait in between, which then doubles.
+const HOOK_TRIES: u32 = 5;
+const HOOK_BACKOFF: Duration = Duration::from_secs(1);
 /// How long a report waits for the records of the moves that have just ended.
 const TELL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -63,6 +67,26 @@ impl Events {
 
     pub fn list(&self) -> Vec<Event> {
         self.latest.borrow().iter().cloned().collect()
+    }
+
+    /// Gives `hook` each event in order: in each run, all that have come since the last.
+    pub async fn keep_telling(&self, hook: &[String]) -> ! {
+        let mut batches = std::pin::pin!(self.watch());
+        while !hook.is_empty()
+            && let Some(batch) = batches.next().await
+        {
+            let line = |event| serde_json::to_string(event).expect("an event is JSON") + "\n";
+            let input = String::from_iter(batch.iter().map(line));
+            for tries in 0..HOOK_TRIES {
+                let Err(error) = brief_hook::run("event", hook, &[], input.as_bytes()).await else {
+                    break;
+                };
+                let tries_left = HOOK_TRIES - tries - 1;
+                tracing::warn!(%error, events = batch.len(), tries_left, "events were not delivered");
+                tokio::time::sleep(HOOK_BACKOFF * (1 << tries)).await;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Streams the kept events, then each new one. A slow reader misses some, and blocks nobody.

@@ -12,15 +12,17 @@
 //!
 //! The hook's shell and the controller both rename `ID.due`, and only one of them can. So a run is
 //! either started once, or known never to be. The file goes when the store has its end.
+//! The hook's output is in a file beside it, and goes to the controller's log once the hook has ended.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::IpAddr;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
+use decant_api::steps::last_lines;
 use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 
@@ -35,9 +37,13 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A controller takes an end within moments. One that is left has lost its controller.
 const SCRIPT: &str = r#"run=$1 program=$2 config=$3; shift 3
 mv "$run.due" "$run.started" || exit
-timeout -s KILL "$@"
+output=${run%/*}/output-${run##*-}
+true >"$output" || output=/dev/null
+exec 3<"$output"
+timeout -s KILL "$@" >"$output" 2>&1 3<&-
 end=$run.$?
 mv "$run.started" "$end"
+awk '{ print ENVIRON["DECANT_HOST"] ": " $0 }' <&3 >&2 &
 [ -n "$program" ] && sleep 2 && [ -e "$end" ] &&
     exec "$program" post-hook-ends --config "$config" --hook-dir "${run%/*}""#;
 
@@ -89,7 +95,8 @@ impl Hook {
             Self { command, install_command: Vec::new(), directory, kernel_boot, courier: None };
         // Nothing is synced, so after a loss of power a run that has started may look due.
         for (file, record) in hook.records() {
-            if record.is_none_or(|it| it.kernel_boot != hook.kernel_boot) {
+            if record.as_ref().is_none_or(|it| it.kernel_boot != hook.kernel_boot) {
+                record.inspect(|record| _ = fs::remove_file(hook.output(record.run.id)));
                 fs::remove_file(file)?;
             }
         }
@@ -143,7 +150,7 @@ impl Hook {
         self.records().filter_map(|(_, record)| record).for_each(|it| self.withdraw(it.run.id));
     }
 
-    /// The runs that have ended. Each is given again until its file is removed.
+    /// The runs that have ended. Each is given again until it is [forgotten](Self::forget).
     pub fn ends(&self) -> Vec<(PathBuf, HookRun, HookEnd)> {
         let ended = |(file, record): (PathBuf, Option<Record>)| {
             let end = match file.extension()?.to_str()? {
@@ -155,9 +162,22 @@ impl Hook {
                     status => HookEnd::Exited(status),
                 },
             };
-            Some((file, record?.run, end))
+            let mut run = record?.run;
+            run.last_lines =
+                File::open(self.output(run.id)).and_then(last_lines).unwrap_or_default();
+            Some((file, run, end))
         };
         self.records().filter_map(ended).collect()
+    }
+
+    /// Removes the `file` of a run that has ended, and its output.
+    pub fn forget(&self, file: &Path, run: &HookRun) {
+        _ = fs::remove_file(self.output(run.id));
+        _ = fs::remove_file(file);
+    }
+
+    fn output(&self, id: u64) -> PathBuf {
+        self.directory.join(format!("output-{id}"))
     }
 
     fn records(&self) -> impl Iterator<Item = (PathBuf, Option<Record>)> {
@@ -176,7 +196,6 @@ impl Hook {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
     use std::time::Instant;
 
     use super::*;
@@ -188,7 +207,7 @@ mod tests {
     }
 
     fn run(id: u64) -> HookRun {
-        HookRun { id, host: "a".into(), rollout_ms: 0, is_install: false }
+        HookRun { id, host: "a".into(), rollout_ms: 0, is_install: false, last_lines: Vec::new() }
     }
 
     /// Starts a run, of which this process then takes no more notice.
@@ -227,7 +246,7 @@ mod tests {
     #[test]
     fn the_next_controller_learns_how_a_hook_ended_and_cannot_withdraw_it() {
         let directory = tempfile::tempdir().unwrap();
-        let script = "touch began; until [ -e go ]; do sleep 0.05; done; exit 7";
+        let script = "touch began; until [ -e go ]; do sleep 0.05; done; echo no room >&2; exit 7";
         let first = hook(directory.path(), script);
         first.note_due(&run(1)).unwrap();
         start_and_die(&first, 1, 100);
@@ -237,6 +256,7 @@ mod tests {
         assert_eq!(ends(&next), []);
         fs::write(directory.path().join("go"), "").unwrap();
         until("nobody hears of it", || ends(&next) == [(1, HookEnd::Exited(7))]);
+        assert_eq!(next.ends()[0].1.last_lines, ["no room"]);
     }
 
     #[test]

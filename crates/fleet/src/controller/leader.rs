@@ -77,6 +77,7 @@ impl Leader {
             installs: setup.hook.as_ref().is_some_and(|it| !it.install_command.is_empty()),
             patches: setup.hook.as_ref().is_some_and(|it| !it.command.is_empty()),
             checks: !setup.check_hook.is_empty(),
+            gates: !setup.gate_hook.is_empty(),
         });
         if setup.nova.is_some() {
             fleet.use_nova();
@@ -143,7 +144,7 @@ impl Leader {
         loop {
             for (file, run, end) in hook.ends() {
                 self.hear_hook(&run, end).await?;
-                _ = std::fs::remove_file(file);
+                hook.forget(&file, &run);
             }
             tokio::time::sleep(hook::POLL_INTERVAL).await;
         }

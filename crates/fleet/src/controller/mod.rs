@@ -1,6 +1,7 @@
 //! The daemon: it drives a [`Fleet`](crate::state::Fleet) with real agents, operators and time.
 
 mod agent_connection;
+mod brief_hook;
 mod checks;
 mod config;
 mod cpu_limit;
@@ -15,6 +16,7 @@ mod probe;
 mod rehearsal;
 mod revocations;
 mod routes;
+mod steps;
 mod term;
 
 use std::convert::Infallible;
@@ -76,6 +78,8 @@ struct Setup {
     identity: Option<Identity>,
     hook: Option<Hook>,
     check_hook: Vec<String>,
+    gate_hook: Vec<String>,
+    event_hook: Vec<String>,
     events: Events,
     lanes: [SideRuntime; LANES],
     nova: Option<Arc<Nova>>,
@@ -93,7 +97,8 @@ impl Controller {
         let store = config.store()?;
         let listener = TcpListener::bind(config.listen).await;
         let listener = listener.map_err(|cause| Error::Listen(config.listen, cause))?;
-        let Config { patch_hook, install_hook, check_hook, hook_dir, courier, etcd, .. } = config;
+        let Config { patch_hook, install_hook, check_hook, hook_dir, courier, etcd, .. } =
+            config.clone();
         let has_hook = !(patch_hook.is_empty() && install_hook.is_empty());
         let hook = has_hook.then(|| Hook::new(patch_hook, hook_dir.clone()));
         let mut hook = hook.transpose().map_err(|cause| Error::HookDir(hook_dir, cause))?;
@@ -101,7 +106,9 @@ impl Controller {
             (hook.courier, hook.install_command) = (etcd.and(courier), install_hook);
         }
         let lanes = [(); LANES].map(|()| SideRuntime::start("lane"));
-        let setup = Setup { identity, hook, check_hook, events: Events::new(), lanes, nova };
+        let (Config { gate_hook, event_hook, .. }, events) = (config, Events::new());
+        let setup =
+            Setup { identity, hook, check_hook, gate_hook, event_hook, events, lanes, nova };
         Ok(Self { listener, setup, store })
     }
 
@@ -119,6 +126,7 @@ impl Controller {
         tokio::select! {
             never = decant_http::serve(self.listener, self.setup.identity.clone(), router) => never,
             never = revocations::keep_sharing(&self.store, self.setup.identity.as_ref()) => never,
+            never = self.setup.events.keep_telling(&self.setup.event_hook) => never,
             outcome = lead(&self.store, &self.setup, &current_leader) => outcome,
         }
     }
@@ -203,7 +211,7 @@ pub async fn post_hook_ends(config: Config) -> Result<(), Error> {
 async fn try_posting(store: &Store, hook: &Hook) {
     for (file, run, end) in hook.ends() {
         if let Ok(true) = store.post_hook_end(&run, end).await {
-            _ = std::fs::remove_file(file);
+            hook.forget(&file, &run);
         }
     }
 }

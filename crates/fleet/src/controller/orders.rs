@@ -31,6 +31,14 @@ impl Leader {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
             Order::Patch { host } => self.patch(host),
             Order::Install { host, run } => self.install(&host, run),
+            Order::Step { ref host, order: ref step } => {
+                let refusal = self.send_step(host, step).await;
+                self.update(|fleet| fleet.finished(&order, refusal));
+            }
+            Order::Gate => {
+                let failure = self.ask_gate().await;
+                self.update(|fleet| fleet.finished(&order, failure));
+            }
             Order::Check { ref host, doctor, hook, .. } => {
                 let failure = self.check(host, doctor, hook).await.err().map(|error| {
                     let message = error.to_string();

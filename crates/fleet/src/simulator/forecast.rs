@@ -60,6 +60,9 @@ pub fn forecast_with(
     }
     // The forecast is of the time that the windows must add up to.
     simulator.fleet.check_schedule(&rollout.policy, &BTreeSet::new(), 0)?;
+    // `patch_ms` stands for the hosts' steps.
+    simulator.fleet.check_host_steps(&rollout.policy, &rollout.hosts)?;
+    rollout.policy.host_steps = None;
     (rollout.policy.schedule, rollout.policy.patch_timeout_ms) = (None, u64::MAX);
     simulator.fleet.start_rollout(rollout, 0)?;
     let total = simulator.fleet.rollout()?.hosts.len();

@@ -448,9 +448,12 @@ pub struct HostIntent {
     /// The host may have been drained in a part of the store that is lost, and has not been uncordoned since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub closed_by_old_store: bool,
-    /// The [`HookRun::id`](super::HookRun::id) of an install hook that has not been heard to end.
+    /// The [`HookRun::id`](super::HookRun::id) of an install hook, or the ID of an install step, that has not been heard to end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub install_run: Option<u64>,
+    /// While the host is handed over to its own steps: the latest order to reboot, until that has had its effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reboot_order: Option<super::RebootOrder>,
     /// The host's drain may shut down the domains that cannot move.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_shut_down: bool,
@@ -511,6 +514,7 @@ impl HostIntent {
             has_bad_patch: false,
             closed_by_old_store: false,
             install_run: None,
+            reboot_order: None,
             may_shut_down: false,
             to_restart: BTreeMap::new(),
             has_outdated_restarts: false,
@@ -534,6 +538,7 @@ impl HostIntent {
         self.has_bad_patch |= handed_over_ms.is_some()
             || is_canary && (installed_ms.is_some() || self.install_run.is_some());
         self.cordoned_by_failure |= !self.cordoned;
+        (self.reboot_order, self.turn.stays_in_service) = (None, false);
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }
 
@@ -623,6 +628,9 @@ pub struct RolloutIntent {
     /// The same of a check hook.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_check_hook: bool,
+    /// The same of a gate hook.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_gate_hook: bool,
     /// Where the rollout's moves begin. A controller of 39a7c91 stores no bookmark.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves_from: Option<Bookmark>,

@@ -44,6 +44,7 @@ pub use jobs::nights::Night;
 pub use jobs::rollout::hooks::{HookEnd, HookRun, Hooks};
 use jobs::rollout::pace::Curfew;
 pub use jobs::rollout::relapses::BootMark;
+pub use jobs::rollout::steps::RebootOrder;
 use moves::backoff::Backoff;
 use moves::ends::ToldEnds;
 use moves::record::MoveRecord;
@@ -90,6 +91,7 @@ pub struct Fleet {
     /// See [`Self::handle_repeated_claim`].
     has_heeded_repeated_claim: bool,
     hooks: Hooks,
+    gate: jobs::rollout::gate::Gate,
     /// What the rollout's schedule allowed at the last step.
     curfew: Curfew,
     watch: jobs::rollout::relapses::Watch,
@@ -148,6 +150,7 @@ impl Fleet {
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             hooks: Hooks::default(),
+            gate: Default::default(),
             curfew: Curfew::default(),
             watch: jobs::rollout::relapses::Watch::default(),
             clock_offset_ms: 0,
@@ -190,6 +193,7 @@ impl Fleet {
         let listed = delta.report.migrations.iter().map(|view| view.id).collect();
         delta.migrations_gone = host.listed.difference(&listed).copied().collect();
         host.reachable = true;
+        host.report.iter_mut().for_each(|last| last.steps = None);
         if delta.report.traits.is_none() {
             // The agent may have been rolled back to a release that reports none.
             delta.report.needs.get_or_insert_default();

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use decant_api::agent::{Attempt, Outgoing, Report, StreamPort, counter_limit};
+use decant_api::steps::StepOrder;
 use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
 use rand::RngExt;
 
@@ -44,6 +45,15 @@ pub enum Order {
         /// The [`HookRun::id`](super::HookRun::id).
         run: u64,
     },
+    /// Have a host begin one of its own steps. A refusal of the kind `Host` says that it never will.
+    Step {
+        /// The host.
+        host: String,
+        /// What it is told.
+        order: Box<StepOrder>,
+    },
+    /// Run the operator's gate hook.
+    Gate,
     /// Check a host that is back from its patch.
     Check {
         /// The host.
@@ -95,6 +105,8 @@ impl Fleet {
             Order::Check { host, boot, .. } => {
                 self.note_check(host, boot, refusal.map(|it| it.message))
             }
+            Order::Step { host, order } => self.note_step_sent(host, order, refusal),
+            Order::Gate => self.note_gate(refusal.map(|failure| failure.message)),
             Order::Patch { .. } | Order::Install { .. } => {}
         }
     }

@@ -46,7 +46,7 @@ impl TraitSets {
 
 impl Fleet {
     pub(super) fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
-        let installs_first = self.canaries_left() == 0;
+        let installs_first = self.installs_first();
         let hosts = self.patch_statuses().map(|(name, host, patch)| planner::Host {
             name,
             key: Key::of(name),

@@ -8,6 +8,7 @@ use decant_api::agent::{
     SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
+use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
 
@@ -83,6 +84,8 @@ routes! {
     /// Start a domain, unless it runs
     START_DOMAIN = POST "/v2/domains/{uuid}/start" as CONTROLLER_COMMAND,
         fn start_domain(uuid: &str) gives_nothing;
+    /// Begin one of the steps by which this host patches itself, unless it has begun
+    RUN_STEP = POST "/v2/steps" as CONTROLLER_COMMAND, fn run_step(; takes StepOrder) gives_nothing;
 
     /// Mark a VM's disks, for its destination to verify
     MARK_DISKS = POST "/v2/disks" as CONTROLLER_COMMAND, fn mark_disks(; takes Attempt) lists Image;

@@ -100,7 +100,7 @@ fn a_host_returns_to_its_rollout_with_a_domain_that_its_boot_has_started() {
         let reboot = rig.testbed.host("a").power_off(Harm::SwitchedOff, None)?;
         (reboot.heal)()?;
         await_answer(rig, "vm list", 0, "sleeper")?;
-        await_answer(rig, "rollout status", 0, "finished: 1 of 1 hosts patched")
+        await_answer(rig, "rollout status", 0, "finished: 0 of 1 hosts patched, 1 back on the same")
     });
 }
 

@@ -1,6 +1,8 @@
 //! The fleet's gauges. Only unhealthy hosts and VMs get series of their own, so a big fleet has no
 //! more series than a small one.
 
+use std::collections::BTreeMap;
+
 use decant_api::overview::{Condition, HostSummary, Overview};
 use decant_api::rollout::Rollout;
 use decant_api::{Phase, VmState, word};
@@ -13,6 +15,7 @@ const STAGES: [&str; 6] = ["waiting", "draining", "patching", "returning", "patc
 
 pub(super) fn show(overview: &Overview, vms: &VmSnapshot, scrape: &Scrape) {
     show_hosts(&overview.hosts, scrape);
+    show_kernels(&overview.hosts, scrape);
     let vm_states = vms.iter().map(|vm| vm.state);
     scrape.count_by_kind("decant_vms", "VMs in the fleet.", ("state", VmState::ALL), vm_states);
     scrape.gauges(
@@ -62,7 +65,35 @@ fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {
     );
 }
 
+fn show_kernels(hosts: &[HostSummary], scrape: &Scrape) {
+    let mut sums = BTreeMap::<_, [f64; 2]>::new();
+    for host in hosts {
+        let [hosts, vms] = sums.entry(host.kernel.as_deref().unwrap_or("unknown")).or_default();
+        (*hosts, *vms) = (*hosts + 1.0, *vms + host.vms as f64);
+    }
+    let series =
+        |index: usize| sums.iter().map(move |(kernel, sum)| ([kernel.to_string()], sum[index]));
+    scrape.gauges(
+        "decant_kernel_hosts",
+        "Hosts, by the kernel that they last reported.",
+        ["kernel"],
+        series(0),
+    );
+    scrape.gauges("decant_kernel_vms", "The VMs on those hosts.", ["kernel"], series(1));
+}
+
 fn show_rollout(rollout: &Rollout, scrape: &Scrape) {
+    if let Some(exposure) = &rollout.exposure {
+        let series = |count: usize| [([exposure.kernel.clone()], count as f64)];
+        let help = "Hosts that are not known to run the latest rollout's kernel.";
+        scrape.gauges("decant_exposed_hosts", help, ["kernel"], series(exposure.hosts));
+        scrape.gauges(
+            "decant_exposed_vms",
+            "The VMs on those hosts.",
+            ["kernel"],
+            series(exposure.vms),
+        );
+    }
     let (states, state) = (("state", STATES.map(String::from)), [word(&rollout.state)]);
     scrape.count_by_kind(
         "decant_rollout_state",

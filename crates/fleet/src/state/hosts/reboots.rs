@@ -21,6 +21,8 @@ pub(in crate::state) enum RebootCause {
          nothing is about to reboot it, then uncordon it"
     )]
     OldStore,
+    #[error("its kernel is on trial until its `confirm` step has succeeded")]
+    Trial,
 }
 
 impl HostRecord {
@@ -33,7 +35,8 @@ impl HostRecord {
             false if unfinished_hook.is_some() => Some(RebootCause::UnfinishedHook),
             false => has_bad_patch.then_some(RebootCause::FailedPatch),
         };
-        of_patch.or(closed_by_old_store.then_some(RebootCause::OldStore))
+        (of_patch.or(closed_by_old_store.then_some(RebootCause::OldStore)))
+            .or(self.is_on_trial().then_some(RebootCause::Trial))
     }
 
     /// Whether the agent says that either part of its start lock is as `is_set`: libvirt's refusal,

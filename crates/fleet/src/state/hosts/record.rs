@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use decant_api::agent::Report;
 use decant_api::traits::TraitKind;
-use decant_api::{MigrationId, Vm, VmSpec, VmState};
+use decant_api::{Failure, MigrationId, Vm, VmSpec, VmState};
 
 use super::compute_host::{ComputeHost, is_novas};
 use super::last_words::Silence;
@@ -37,6 +37,7 @@ pub(in crate::state) struct HostRecord {
     pub hook_ended_ms: Option<u64>,
     pub probation: Probation,
     pub power: PowerOrders,
+    pub sendings: Sendings,
     /// The host's install is recorded, and is ordered once the store has that.
     pub install_order_pending: bool,
     /// Since when this controller has waited for that install.
@@ -117,6 +118,16 @@ pub(in crate::state) struct Probation {
     pub has_passed: bool,
 }
 
+/// What this controller has done to have a host run its [steps](crate::state::jobs::rollout::steps).
+#[derive(Debug, Default)]
+pub(in crate::state) struct Sendings {
+    pub is_under_way: bool,
+    /// When the next may begin.
+    pub next_ms: u64,
+    /// The order that the agent has just refused, and why.
+    pub refusal: Option<(u64, Failure)>,
+}
+
 /// What this controller has done to [shut down](crate::state::jobs::shutdowns) a host's domains, or to start them.
 #[derive(Debug, Default)]
 pub(in crate::state) struct PowerOrders {
@@ -149,6 +160,7 @@ impl HostRecord {
             hook_ended_ms: None,
             probation: Probation::default(),
             power: PowerOrders::default(),
+            sendings: Sendings::default(),
             install_order_pending: false,
             installing_ms: None,
             left_over_ms: None,
@@ -234,6 +246,7 @@ impl HostRecord {
             || report.was_drained != last.was_drained
             || report.shut_down != last.shut_down
             || report.is_shutdown_scheduled != last.is_shutdown_scheduled
+            || report.steps.is_some()
             || report.cloud != last.cloud
             || report.traits.is_some()
             || report.unlisted != last.unlisted;
@@ -245,6 +258,7 @@ impl HostRecord {
         (report.traits, report.needs) =
             (report.traits.or(last.traits), report.needs.or(last.needs));
         report.definitions = report.definitions.or(last.definitions);
+        report.steps = report.steps.or(last.steps);
         let changed = std::mem::take(&mut report.vms);
         if !(changed.is_empty() && gone.is_empty()) {
             let copies = Arc::make_mut(&mut self.copies);

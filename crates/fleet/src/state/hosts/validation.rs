@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use decant_api::agent::{Delta, Report};
+use decant_api::steps::bound_lines;
 use decant_api::traits::{DomainNeeds, TraitKind, Traits};
 use decant_api::{Migration, Parameters, VmSpec, VmState};
 use serde_json::Value;
@@ -89,8 +90,13 @@ pub(in crate::state) fn validate(
         doubts,
         verdicts,
         engine_refusals,
+        steps,
         ..
     } = &mut delta.report;
+    steps
+        .iter_mut()
+        .flat_map(|steps| &mut steps.latest)
+        .for_each(|run| bound_lines(&mut run.last_lines));
     untidy.truncate(MAX_VMS);
     never_ran.truncate(MAX_MIGRATIONS);
     doubts.truncate(MAX_VMS);

@@ -10,7 +10,7 @@ use super::script::Script;
 use crate::state::*;
 
 const MINUTE_MS: u64 = 60_000;
-const INSTALLS: Hooks = Hooks { installs: true, patches: false, checks: false };
+const INSTALLS: Hooks = Hooks { installs: true, patches: false, checks: false, gates: false };
 
 fn start(script: &mut Script, checks: Checks) -> Result<(), Error> {
     let policy = Policy { max_failures: Some(9), checks, ..Policy::default() };

@@ -14,4 +14,5 @@ mod rollout;
 pub(super) mod script;
 mod scripted;
 mod status;
+mod steps;
 mod takeover;

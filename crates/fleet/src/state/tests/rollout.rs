@@ -34,9 +34,10 @@ fn patching() -> Script {
 }
 
 fn hook_ends(script: &mut Script, rollout_ms: u64, end: HookEnd) {
-    script
-        .fleet
-        .handle_hook_end(&HookRun { id: 0, host: "b".into(), rollout_ms, is_install: false }, end);
+    script.fleet.handle_hook_end(
+        &HookRun { id: 0, host: "b".into(), rollout_ms, is_install: false, last_lines: vec![] },
+        end,
+    );
     script.step();
 }
 

@@ -86,6 +86,7 @@ impl Script {
             was_drained: None,
             shut_down: None,
             is_shutdown_scheduled: false,
+            steps: None,
             cloud: None,
             traits: None,
             needs: None,

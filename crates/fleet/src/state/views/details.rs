@@ -141,6 +141,7 @@ impl Fleet {
                 refuses_starts: None,
                 was_drained: None,
                 shut_down: None,
+                steps: host.report.as_ref()?.steps.as_ref().map(|_| Default::default()),
                 ..host.report.clone()?
             })
         });
@@ -149,11 +150,15 @@ impl Fleet {
         (intent, reports)
     }
 
-    pub(in crate::state) fn describe(&self, name: &str, host: &HostRecord) -> controller::Host {
+    /// How many VMs a host has, and their MiB.
+    pub(in crate::state) fn load_of(&self, name: &str, host: &HostRecord) -> (usize, u64) {
         // Only the registry knows the VMs of a host that this leader has not heard.
-        let registered =
-            self.index.live_entries.get(name).filter(|_| host.last_boot_id().is_none());
-        let (vms, used_mib) = registered.copied().unwrap_or((host.live.0, host.used_mib()));
+        let registered = host.last_boot_id().is_none().then(|| self.index.live_entries.get(name));
+        registered.flatten().copied().unwrap_or((host.live.0, host.used_mib()))
+    }
+
+    pub(in crate::state) fn describe(&self, name: &str, host: &HostRecord) -> controller::Host {
+        let (vms, used_mib) = self.load_of(name, host);
         let stored_capacity =
             host.report.is_none().then(|| host.intent.capacity_mib.unwrap_or(used_mib));
         let is_shutdown_scheduled = host.report.as_ref().is_some_and(|it| it.is_shutdown_scheduled);
@@ -177,6 +182,7 @@ impl Fleet {
                 .map(|it| it.id),
             reachable: host.reachable,
             version: host.report.as_ref().and_then(|report| report.version.clone()),
+            kernel: host.kernel().map(String::from),
             unreachable_reason: host.unreachable_reason.clone().filter(|_| !host.reachable),
             cordoned: host.service() != Service::Open,
             cloud: host.report.as_ref().and_then(|report| report.cloud.clone()),

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
-use decant_api::rollout::{Stage, Turn};
+use decant_api::rollout::{Member, Stage, Turn};
 use decant_api::{Vm, VmState};
 
 use crate::state::vms::names::runs_twice;
@@ -19,7 +19,11 @@ impl Fleet {
     /// A summary of the whole fleet.
     pub fn overview(&self, now_ms: u64) -> Overview {
         let mut rollout = self.rollout().ok();
-        rollout.iter_mut().flat_map(|it| &mut it.hosts).for_each(|it| it.turn = Turn::default());
+        for Member { turn, .. } in rollout.iter_mut().flat_map(|rollout| &mut rollout.hosts) {
+            if !turn.stays_in_service && turn.fallbacks.is_empty() && turn.last_lines.is_empty() {
+                *turn = Turn::default();
+            }
+        }
         Overview {
             now_ms,
             hosts: self.host_summaries().collect(),
@@ -42,7 +46,9 @@ impl Fleet {
                 let hindrance = host.hindrance(&self.backoff, self.now_ms);
                 (Condition::Patching, hindrance.map_or(vec![], |it| because(it.into())))
             }
-            (Stage::Failed { reason }, None) if view.cordoned => {
+            (Stage::Failed { reason }, None)
+                if view.cordoned && !host.intent.turn.stays_in_service =>
+            {
                 (Condition::Failed, because(reason))
             }
             _ if !view.reachable => {
@@ -63,7 +69,7 @@ impl Fleet {
                 (Condition::Blocked, because(host.power.overdue.clone().unwrap_or_default()))
             }
             _ if view.cordoned => (Condition::Cordoned, vec![]),
-            (Stage::Patched, _) => (Condition::Patched, vec![]),
+            (Stage::Patched, _) if !self.is_kernel_unchanged(host) => (Condition::Patched, vec![]),
             _ => (Condition::InService, vec![]),
         };
         HostSummary {
@@ -71,6 +77,7 @@ impl Fleet {
             rack: view.rack,
             migration_address: view.migration_address,
             condition,
+            kernel: view.kernel,
             compute_service: view.compute_service,
             blockers,
             vms: view.vms,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::state::jobs::rollout::view::describe;
 use crate::state::moves::history::History;
-use crate::state::{Bookmark, Error, Fleet, RolloutIntent, ToldEnd};
+use crate::state::{Bookmark, Error, Fleet, HostRecord, RolloutIntent, ToldEnd};
 
 /// The moves that had ended at one moment, and which of them are wanted.
 #[derive(Debug)]
@@ -46,6 +46,7 @@ impl Fleet {
             dropped_until_ms: history.dropped_until_ms(&start.clone().unwrap_or_default()),
             rollout: view.as_ref().map(|it| it.state.clone()),
             time_zone: rollout.and_then(|it| Some(it.policy.schedule.as_ref()?.time_zone.clone())),
+            exposure: view.as_ref().and_then(|view| view.exposure.clone()),
             totals: MoveTotals::default(),
             hosts: match view.filter(|_| query.vm.is_none()) {
                 Some(view) => self.reported_hosts(view, query.host.as_ref()),
@@ -109,7 +110,8 @@ impl Fleet {
                 rack: host.and_then(|it| it.intent.rack.clone()),
                 stage: stage.map_or_else(|| "skipped".into(), word),
                 reason,
-                turn: host.map(|it| it.intent.turn.clone()).unwrap_or_default(),
+                turn: host.map(HostRecord::shown_turn).unwrap_or_default(),
+                is_kernel_unchanged: host.is_some_and(|host| self.is_kernel_unchanged(host)),
                 kernel: host.and_then(|it| it.kernel()).map(String::from),
                 shut_off: shut_off.cloned().collect(),
             }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use decant_api::Phase;
-use decant_api::rollout::{Policy, StartRollout};
+use decant_api::rollout::{Checks, Policy, StartRollout};
 use decant_lab::sandbox::DIRECTORY;
 use decant_lab::testbed::{Options, Store, Testbed};
 use serde_json::Value;
@@ -93,10 +93,13 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
         ));
         await_true("sum(decant_agent_brownout_seconds_count) == 1");
 
-        let policy = Policy { window_ms: Some(1), ..Policy::default() };
+        let checks = Checks { kernel: Some("99".into()), ..Checks::default() };
+        let policy = Policy { window_ms: Some(1), checks, ..Policy::default() };
         let start = StartRollout { hosts: vec!["a".into()], policy };
         testbed.insist(async |api| api.start_rollout(&start).await).unwrap();
         await_true(r#"decant_rollout_hosts{stage="patching"} == 1"#);
+        await_true(r#"decant_exposed_vms{kernel="99"} == 1 and on() decant_exposed_hosts == 2"#);
+        await_true("decant_kernel_hosts == on(kernel) sum by(kernel) (decant_agent_kernel_info)");
         testbed.insist(async |api| api.pause_rollout().await).unwrap();
         let guest = testbed.log.read().running("vm").unwrap().hello.pid;
         run(Command::new("sh").args(["-c", &format!("kill -KILL {guest}")]));

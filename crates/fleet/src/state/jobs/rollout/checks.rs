@@ -6,6 +6,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use decant_api::agent::boot_of;
+use decant_api::rollout::Turn;
 use decant_api::rules::POOL_LABEL;
 
 use crate::planner::Service;
@@ -51,10 +52,18 @@ impl Fleet {
         let hook = self.hooks.checks || self.rollout.as_ref()?.has_check_hook;
         let host = self.host_mut(name);
         let boot = boot_of(host.boot_id()?).to_owned();
-        let wrong_kernel = checks.kernel.as_ref().and_then(|it| wrong_kernel(host.kernel(), it));
-        let soak_ms = if host.intent.turn.is_canary { checks.min_ready_ms } else { 0 };
+        let has_fallen_back = host.intent.turn.stays_in_service;
+        let expected = checks.kernel.as_ref().filter(|_| !has_fallen_back);
+        let wrong_kernel = expected.and_then(|it| wrong_kernel(host.kernel(), it));
+        let is_canary = host.intent.turn.is_canary && !has_fallen_back;
+        let soak_ms = if is_canary { checks.min_ready_ms } else { 0 };
         let by_nova =
             host.compute.as_ref().and_then(|it| it.why_unhealthy(&boot)).map(String::from);
+        let is_good = wrong_kernel.is_none() && by_nova.is_none();
+        if host.is_on_trial() && is_good && host.probation.result == Some((boot.clone(), None)) {
+            // The result is taken once the host can no longer go back to its old kernel.
+            return self.confirm_trial(name);
+        }
         let probation = &mut host.probation;
         let since_ms = *probation.since_ms.get_or_insert(now_ms);
         let Some((checked_boot, failure)) = probation.result.take() else {
@@ -121,11 +130,20 @@ impl Fleet {
         }
         let (now_ms, kernel) = (self.time_of_day_ms(), self.hosts[name].kernel().map(String::from));
         let boot_mark = host.report.as_ref().map(BootMark::of);
+        let Turn { stays_in_service: has_fallen_back, ref fallbacks, .. } = host.intent.turn;
+        let end = match has_fallen_back {
+            true => RolloutStep::Failed { reason: fallbacks.join(", and ") },
+            false => RolloutStep::Patched,
+        };
+        if has_fallen_back {
+            self.count_failure();
+        }
         self.amend(name, |it| {
             it.boot_mark = boot_mark;
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
             it.has_bad_patch = false;
-            (it.rollout_step, it.may_reboot_again) = (Some(RolloutStep::Patched), false);
+            (it.rollout_step, it.may_reboot_again) = (Some(end), false);
+            it.had_vms_since_handover |= has_fallen_back;
             (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);
         });
     }

@@ -18,6 +18,8 @@ pub struct Hooks {
     pub patches: bool,
     /// One that checks a host before it returns to service.
     pub checks: bool,
+    /// One that holds the rollout while it fails.
+    pub gates: bool,
 }
 
 /// One order to run the patch hook or the install hook. Its end may come late, and must not count for another.
@@ -32,6 +34,9 @@ pub struct HookRun {
     /// Whether it is the install hook.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_install: bool,
+    /// The end of what it has printed, once it has ended.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_lines: Vec<String>,
 }
 
 /// How a run of a hook ended.
@@ -69,7 +74,8 @@ impl Fleet {
     pub(super) fn order_hook(&mut self, host: &str, is_install: bool) -> u64 {
         let id = self.draw_id();
         let rollout_ms = self.rollout_started_ms().expect("there is a rollout");
-        self.due_hooks.push(HookRun { id, host: host.into(), rollout_ms, is_install });
+        let (host, last_lines) = (host.into(), Vec::new());
+        self.due_hooks.push(HookRun { id, host, rollout_ms, is_install, last_lines });
         id
     }
 
@@ -86,9 +92,14 @@ impl Fleet {
 
     /// Takes in the end of a hook, whichever controller ordered it. It may be told more than once.
     pub fn handle_hook_end(&mut self, run: &HookRun, end: HookEnd) {
-        let HookRun { id, host, rollout_ms, is_install } = run;
+        let HookRun { id, host, rollout_ms, is_install, last_lines } = run;
         if self.rollout_started_ms() != Some(*rollout_ms) || !self.hosts.contains_key(host) {
             return;
+        }
+        let is_awaited =
+            [self.hook_run(host), self.hosts[host].intent.install_run].contains(&Some(*id));
+        if is_awaited && !(*is_install && end == HookEnd::Exited(0)) {
+            self.amend(host, |intent| intent.turn.last_lines.clone_from(last_lines));
         }
         match end {
             _ if *is_install => self.handle_install_end(run, end),

@@ -2,11 +2,13 @@
 
 pub(in crate::state) mod calendar;
 pub(in crate::state) mod checks;
+pub(in crate::state) mod gate;
 pub(in crate::state) mod hooks;
 pub(in crate::state) mod installs;
 pub(in crate::state) mod new_vms;
 pub(in crate::state) mod pace;
 pub(in crate::state) mod relapses;
 pub(in crate::state) mod returns;
+pub(in crate::state) mod steps;
 pub(in crate::state) mod turns;
 pub(in crate::state) mod view;

@@ -23,23 +23,23 @@ impl Fleet {
             return None;
         }
         for (host, record) in snapshot.hosts.iter_mut().zip(self.hosts.values()) {
-            if is_closed_only_for_its_turn(record) {
+            if self.is_closed_only_for_its_turn(record) {
                 host.service = Service::Open;
             }
         }
         let host = planner::choose(&snapshot, &[], vm, None, None).ok()?.to_owned();
-        if is_closed_only_for_its_turn(&self.hosts[&host]) {
+        if self.is_closed_only_for_its_turn(&self.hosts[&host]) {
             self.put_back(&host);
         }
         Some(host)
     }
-}
 
-fn is_closed_only_for_its_turn(host: &HostRecord) -> bool {
-    let HostIntent { rollout_step, cordoned, drain, to_restart, .. } = &host.intent;
-    *rollout_step == Some(RolloutStep::Draining)
-        && !(*cordoned || *drain || host.has_untried_patch())
+    fn is_closed_only_for_its_turn(&self, host: &HostRecord) -> bool {
+        let HostIntent { rollout_step, cordoned, drain, to_restart, .. } = &host.intent;
+        *rollout_step == Some(RolloutStep::Draining)
+        && !(*cordoned || *drain || self.has_untried_patch(host))
         && host.may_reboot().is_none()
         // Its room is kept for those domains.
         && to_restart.is_empty()
+    }
 }

@@ -5,7 +5,7 @@
 //! step either waited for that reboot or has just asked for another, and only staying up tells which.
 //! The same goes for a patch that is said to need no reboot, on a host that can soft-reboot.
 
-use decant_api::agent::{Report, boot_of};
+use decant_api::agent::boot_of;
 use decant_api::rollout::Policy;
 
 use crate::state::{Fleet, HostRecord, Order, RolloutStep};
@@ -21,6 +21,8 @@ pub(in crate::state) enum Wait {
     Hook,
     #[error("patch and reboot it, then say `decant rollout done`")]
     Operator,
+    #[error("waiting for its own step to reboot it")]
+    Step,
     #[error("its agent does not answer")]
     Agent,
     #[error("it has not rebooted")]
@@ -41,6 +43,7 @@ impl Wait {
         Some(match self {
             Self::Hook => "its hook was not seen to end in time, and may still reboot it",
             Self::Operator => "its patching was not reported done in time",
+            Self::Step => "its own step did not reboot it in time",
             Self::Agent => "its agent did not come back in time",
             Self::Reboot => "it did not reboot in time",
             Self::Shutdown => "it still has a shutdown scheduled",
@@ -53,23 +56,22 @@ impl Wait {
 impl Fleet {
     /// `None` if only its checks are left, or it has not been handed over.
     pub(super) fn wait_of(&self, host: &HostRecord) -> Option<Wait> {
-        let Some(RolloutStep::Patching { boot, done }) = &host.intent.rollout_step else {
+        let Some(RolloutStep::Patching { done, .. }) = &host.intent.rollout_step else {
             return None;
         };
         let Policy { reboot, patch_timeout_ms, .. } = *self.policy();
         // A site whose patches are quick has quick reboots too.
         let settle_ms = SETTLE_MS.min(patch_timeout_ms / 3);
         let has_settled = host.hook_ended_ms.is_some_and(|it| self.now_ms >= it + settle_ms);
-        let has_rebooted = |report: &Report| {
-            boot_of(&report.boot_id) != boot_of(boot)
-                || host.intent.boot_mark.as_ref().is_some_and(|mark| mark.has_ended(report))
-        };
+        let lacks_reboot =
+            reboot && !host.intent.turn.stays_in_service && !host.has_rebooted_since_handover();
         let settling = if reboot { Wait::Settling } else { Wait::MaySoftReboot };
         match host.report.as_ref().filter(|_| host.reachable) {
             _ if host.intent.unfinished_hook.is_some() => Some(Wait::Hook),
-            _ if !done => Some(Wait::Operator),
+            _ if !done && host.intent.reboot_order.is_none() => Some(Wait::Operator),
             None => Some(Wait::Agent),
-            Some(it) if reboot && !has_rebooted(it) => Some(Wait::Reboot),
+            Some(_) if !done && host.awaits_reboot_step() => Some(Wait::Step),
+            Some(_) if lacks_reboot => Some(Wait::Reboot),
             Some(it) if it.is_shutdown_scheduled => Some(Wait::Shutdown),
             Some(it) if it.watermark.busy > 0 => Some(Wait::Busy),
             Some(_) => (host.intent.may_reboot_again && !has_settled).then_some(settling),
@@ -79,6 +81,7 @@ impl Fleet {
     /// Checks a host that was handed over, or gives up on it, if either is due.
     /// `is_fresh` says that its report was asked for after the last change to its record.
     pub(super) fn advance_return(&mut self, name: &str, is_fresh: bool) -> Option<Order> {
+        let step = self.advance_reboot(name);
         let (now_ms, timeout_ms) = (self.now_ms, self.policy().patch_timeout_ms);
         let host = self.host_mut(name);
         let since_ms = *host.patching_ms.get_or_insert(now_ms);
@@ -98,6 +101,7 @@ impl Fleet {
         } else if let Some(reason) =
             wait.overdue().filter(|_| now_ms.saturating_sub(since_ms) >= timeout_ms)
         {
+            self.keep_lines_of_reboot(name);
             self.patch_failed(name, reason.into());
         } else if wait == Wait::Reboot && may_reboot_again && is_fresh {
             // The host has outlived its hook, so the next reboot is the last that the hook can cause.
@@ -105,6 +109,18 @@ impl Fleet {
         } else if wait == Wait::Reboot && may_reboot_again {
             return self.order_refresh(name.into());
         }
-        None
+        step
+    }
+}
+
+impl HostRecord {
+    pub(super) fn has_rebooted_since_handover(&self) -> bool {
+        let (Some(RolloutStep::Patching { boot, .. }), Some(report)) =
+            (&self.intent.rollout_step, &self.report)
+        else {
+            return false;
+        };
+        boot_of(&report.boot_id) != boot_of(boot)
+            || self.intent.boot_mark.as_ref().is_some_and(|mark| mark.has_ended(report))
     }
 }

@@ -46,13 +46,10 @@ impl Fleet {
         let StartRollout { hosts, policy } = request;
         self.check_no_rollout()?;
         check_policy(&policy)?;
+        self.check_host_steps(&policy, &hosts)?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_can_patch(name))?;
-        let Checks { kernel, skip_patched, .. } = &policy.checks;
-        let has_patch = |name: &String| {
-            let host = &self.hosts[name];
-            *skip_patched && host.kernel() == kernel.as_deref() && !host.intent.has_bad_patch
-        };
+        let has_patch = |name: &String| self.hosts[name].has_patch(&policy.checks);
         let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
         let night = self.night_so_far(&hosts, now_ms);
@@ -64,6 +61,7 @@ impl Fleet {
             self.end_consolidation(&name);
         }
         self.set_rollout(RolloutIntent {
+            has_install_hook: self.hooks.installs && policy.host_steps.is_none(),
             hosts,
             policy,
             state: State::Running,
@@ -75,8 +73,8 @@ impl Fleet {
             ended_servers: BTreeSet::new(),
             skipped: skipped.into_iter().map(|name| (name, None)).collect(),
             patched_and_removed: BTreeSet::new(),
-            has_install_hook: self.hooks.installs,
             has_check_hook: self.hooks.checks,
+            has_gate_hook: self.hooks.gates,
             moves_from: Some(self.bookmark(now_ms)),
             moves_until: None,
         });
@@ -215,7 +213,8 @@ impl Fleet {
     /// handover is recorded on a fresh report, and checked on another once the store has it. It is
     /// ordered once the store has that too, so a leader that finds it unchecked knows that it was not.
     pub(crate) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
-        let mut orders = Vec::new();
+        let mut orders = self.confirm_leftover_trials();
+        orders.extend(self.advance_gate());
         if self.rollout.is_none() {
             return orders;
         }
@@ -233,6 +232,7 @@ impl Fleet {
                 state == State::Running
                     && !is_called_off
                     && !self.distrusts_patch()
+                    && self.why_gate_is_shut().is_none()
                     && !self.lacks_install(host)
                     && self.is_drained(&name, host)
             };
@@ -296,8 +296,11 @@ impl Fleet {
         let host = self.host_mut(name);
         host.patch_order_pending = true;
         let boot = host.boot_id().unwrap_or_default().to_owned();
-        let run = self.hooks.patches.then(|| self.order_hook(name, false));
+        let reboot_order = self.first_reboot_order(name);
+        let has_hook = self.hooks.patches && reboot_order.is_none();
+        let run = has_hook.then(|| self.order_hook(name, false));
         self.amend(name, |it| {
+            it.reboot_order = reboot_order;
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
         });
@@ -420,7 +423,8 @@ impl Fleet {
     /// Puts back the draining hosts whose turn has stood still for too long: nothing is sent of a VM
     /// that is on its way, or the host has no VM and is never found ready.
     fn set_back_stalled_hosts(&mut self, now_ms: u64) {
-        let is_running = self.rollout_state() == Some(&State::Running);
+        let is_running =
+            self.rollout_state() == Some(&State::Running) && self.why_gate_is_shut().is_none();
         let mut sent: HashMap<String, u64> = HashMap::new();
         for view in self.moves.open().filter_map(|record| record.source.as_ref()) {
             for host in [&view.source, &view.destination] {
@@ -505,7 +509,8 @@ impl Fleet {
         };
         let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } =
             rollout.policy;
-        let is_held = self.curfew.bars_drains || self.distrusts_patch();
+        let is_held =
+            self.curfew.bars_drains || self.distrusts_patch() || self.why_gate_is_shut().is_some();
         Limits {
             max_unavailable: if rollout.state == State::Running && !is_held {
                 let canaries = Some(self.canaries_left()).filter(|&left| left > 0);
@@ -540,7 +545,7 @@ impl Fleet {
     /// patch installed gets no VM, so it fails instead.
     pub(in crate::state) fn put_back(&mut self, name: &str) {
         let installed_ms = self.hosts[name].intent.turn.installed_ms;
-        if self.hosts[name].has_untried_patch() {
+        if self.has_untried_patch(&self.hosts[name]) {
             let reason =
                 "its turn as a canary was cut short, after its install and before its checks";
             self.count_failure();
@@ -573,6 +578,13 @@ impl Fleet {
     fn set_rollout(&mut self, rollout: RolloutIntent) {
         self.changes.record(Change::Rollout(rollout.clone()));
         (self.rollout, self.needs_step) = (Some(rollout), true);
+    }
+}
+
+impl HostRecord {
+    /// Whether a rollout with these checks leaves the host out.
+    pub(super) fn has_patch(&self, Checks { kernel, skip_patched, .. }: &Checks) -> bool {
+        *skip_patched && self.kernel() == kernel.as_deref() && !self.intent.has_bad_patch
     }
 }
 

@@ -1,6 +1,7 @@
 //! What operators are shown of a rollout.
 
 use decant_api::controller::Blocker;
+use decant_api::exposure::Exposure;
 use decant_api::rollout::{Member, Rollout, Skipped, Stage, State};
 
 use crate::state::intent::{RolloutIntent, RolloutStep};
@@ -16,6 +17,7 @@ impl Fleet {
             stage: Stage::Patched,
             waits_for: None,
             is_uncordoned: false,
+            is_kernel_unchanged: false,
             turn: Default::default(),
         });
         let mut hosts =
@@ -37,6 +39,7 @@ impl Fleet {
         let RolloutIntent { started_ms, ended_ms, failures, .. } = *rollout;
         let skipped = rollout.skipped.clone().into_iter();
         let canaries = || (self.canaries_left() > 0).then(|| "the canaries go first".into());
+        let gate = || self.why_gate_is_shut().map(|why| format!("no host is taken out: {why}"));
         let curfew = Some(self.curfew).filter(|_| rollout.state == State::Running);
         Ok(Rollout {
             expected_end_ms: (state == State::Running).then(|| self.expected_end_ms()).flatten(),
@@ -47,10 +50,30 @@ impl Fleet {
             failures,
             hosts,
             skipped: skipped.map(|(name, blocked_by)| Skipped { name, blocked_by }).collect(),
-            waits_for: curfew
-                .and_then(|it| self.explain_doubt().or(it.explanation()).or_else(canaries)),
+            waits_for: curfew.and_then(|it| {
+                self.explain_doubt().or(it.explanation()).or_else(gate).or_else(canaries)
+            }),
             window: curfew.and_then(|it| it.window),
+            exposure: rollout.policy.checks.kernel.as_deref().map(|kernel| self.exposure(kernel)),
         })
+    }
+
+    fn exposure(&self, kernel: &str) -> Exposure {
+        let hosts = self.hosts.iter();
+        Exposure::of(
+            kernel,
+            hosts.map(|(name, host)| (host.reachable, host.kernel(), self.load_of(name, host).0)),
+        )
+    }
+
+    /// See [`Member::is_kernel_unchanged`].
+    pub(in crate::state) fn is_kernel_unchanged(&self, host: &HostRecord) -> bool {
+        let (policy, turn) = (self.policy(), &host.intent.turn);
+        host.intent.rollout_step == Some(RolloutStep::Patched)
+            && policy.reboot
+            && policy.checks.kernel.is_none()
+            && turn.kernel_before.is_some()
+            && turn.kernel_before == turn.kernel_after
     }
 
     fn member(&self, name: &str, host: &HostRecord) -> Member {
@@ -67,19 +90,26 @@ impl Fleet {
             Stage::Draining if self.rollout_state() != Some(&State::Running) && host.is_empty() => {
                 Some("it is empty, and is handed over once the rollout is resumed".into())
             }
+            Stage::Draining if self.why_gate_is_shut().is_some() && host.is_empty() => {
+                Some("it is empty, and is handed over once the gate hook passes".into())
+            }
             Stage::Draining if self.distrusts_patch() => {
                 Some("no VM is sent to a patched host while the patch may be bad".into())
             }
             Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
             _ => None,
         };
-        let is_uncordoned = matches!(stage, Stage::Failed { .. }) && !host.intent.cordoned;
+        let turn = host.shown_turn();
+        let is_uncordoned = matches!(stage, Stage::Failed { .. })
+            && !host.intent.cordoned
+            && !turn.stays_in_service;
         Member {
             name: name.into(),
             stage,
             waits_for,
             is_uncordoned,
-            turn: host.intent.turn.clone(),
+            is_kernel_unchanged: self.is_kernel_unchanged(host),
+            turn,
         }
     }
 
