@@ -2,3 +2,56 @@
 
 **The question that one machine cannot answer.** When 400 hosts each have a link and a processor of their own, what does a rollout wait for: the links, the processors, the spare memory, or the controller?
 On one machine the hosts share their cores, so only stand-ins and a model have been timed at that size.
+
+## A rollout of 400 hosts
+
+**The run.** 400 virtual machines of one core and 4 GiB, and one controller with its own store on a machine of eight cores, at d0e448f2, by [`scripts/time-spent`](../docs/multi-host.md#where-a-rollouts-time-goes). One run.
+The number of hosts and VMs is Kestrel's: 4,800 VMs, twelve to a host, with 10% spare on each host, and two hosts that never return. **The memory is not:** no machine here holds 512 GB.
+It is 1/400 of that (1,280 MiB in VMs of 10 to 320 MiB, none of which compresses), on links of 250 Mbit/s, and a reboot takes 15 s. So each time is about a quarter of the real one, but a move's fixed costs are not.
+The guests are the lab's programs, not libvirt's domains. Traffic went through tunnels that use the machines' own cores, and their processors were mixed. The checker replayed 19 billion reads, and found no wrong page and no second copy.
+
+**It took 791 s. The limit is 339 s,** so that is 2.33 times the limit.
+The limit counts the spare memory, 57,600 MiB, as the scarce thing. A host takes 1,424 MiB of it for 15 s while it is away, and on average half of its 1,280 MiB for the 42.9 s that its link needs: 400 × (1,424 × 15 + 640 × 42.9) / 57,600.
+A planner that holds a whole host's room for the whole turn has a floor of 579 s: ten turns of 57.9.
+
+| hosts, in s | half | 90% | the last |
+| --- | --- | --- | --- |
+| Taken out, at | 343 | 661 | 728 |
+| Drained, at | 391 | 709 | 774 |
+| Back, at | 407 | 726 | 791 |
+| A drain takes | 49.7 | 53.8 | 104.3 |
+| From drained to back | 16.4 | 16.8 | 17.1 |
+
+| single requests | median | p99 | worst |
+| --- | --- | --- | --- |
+| A move, s (5,520; none failed) | 11.8 | 43.5 | 93.5 |
+| Its pause, ms | 14.2 | 117 | 378 |
+| `GET /v2/overview`, ms | 4.1 | 16 | 43 |
+
+| until 90% are back | hosts, on average | computing | of which decant | sending | receiving | on disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| Waiting for room, before its turn | 177.9 | 19% | 1% | 0% | 0% | 1% |
+| Patched, and idle | 148.4 | 21% | 1% | 0% | 0% | 1% |
+| Receiving | 36.7 | 48% | 13% | 1% | 70% | 1% |
+| Draining, with a move under way | 27.0 | 65% | 20% | 93% | 1% | 1% |
+| Away, or being checked | 8.4 | 3% | 1% | 0% | 0% | 0% |
+| Sending, to make room | 1.0 | 61% | 17% | 77% | 1% | 1% |
+| Never returns | 0.5 | | | | | |
+| Draining, and waiting for an order | 0.1 | 32% | 9% | 14% | 0% | 1% |
+
+Sending and receiving are shares of the link. The idle hosts' computing is their guests', and the tunnel's. The controller used 0.6 of a core.
+
+**The tail** is 65 s, which is one turn. The last tenth were last because they waited for others: they were taken out at 676 s, and drained in 49 s (52 at worst), against 50 for the rest. None had a fault or more work.
+The two slowest drains, of over 100 s, were in the first turn.
+
+**So the hosts mostly waited, and for room.** A draining host's link is 93% full, and the controller holds nobody up.
+
+| what stands between the run and the limit | factor | evidence |
+| --- | --- | --- |
+| A drain's whole room is booked from its first second | 1.71 | 579 against 339. Of the room that the 27 draining hosts hold, about half is empty. |
+| Fewer hosts are out than the room allows | 1.14 | 35.4 against 40.4. |
+| Hosts are filled before their turn | 1.08 | The middle drain carried 1,424 MiB, not 1,280. |
+| The last turn is not full; a drain's own overhead; the checks | 1.11 | The remainder. A drain takes 1.04 of its bytes' time, and a return 1.4 s more than the reboot. |
+
+**A wrong start.** With the links capped outside the hosts, and no queue in their own qdisc, one source put 1.41 times the cap on its interface, and took 70 s for 43 s of bytes. Its scheduler took every path for a slow one, and ran twelve moves side by side.
+The run above has a `tbf` on each host, as a real card has a queue. A host behind a policer may meet the same; that was seen once, and not traced.
