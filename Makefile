@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -47,6 +47,12 @@ try-package: package
 	@scripts/install-packages debootstrap systemd-container
 	$(MAKE) -C guests
 	$(SUDO) env TRY=$(TRY) packaging/try
+
+# Patches emulated Debian machines by kexec, with good kernels and bad. For some cases only: make kexec CASES='panic hang'
+kexec: package
+	@scripts/install-packages debian-archive-keyring e2fsprogs fdisk mmdebstrap openssh-client python3
+	@$(SUDO) scripts/install-qemu
+	$(SUDO) checks/kexec/run $(CASES)
 
 # Needs KVM and 28 GiB of free memory. For options, such as BENCH='--only hot' or DEBIAN=trixie-backports, see docs/bench.md.
 bench: build test-packages
