@@ -4,6 +4,7 @@ import json
 import re
 import sys
 from collections.abc import Callable
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -71,7 +72,7 @@ def readme(work: Path) -> None:
     for host in guests:
         assert fleet.kernel(host) == NEW and fleet.came_by_kexec(host)
         check_at_rest(fleet, host)
-    for guest in sum(guests.values(), []):
+    for guest in chain(*guests.values()):
         fleet.check_alive(guest)
     assert {move["engine"] for move in ask(fleet, "migration list")} == {"decant"}
     assert fleet.on("ctl", "ls ~decant/.ssh", expected=2), "the controller has a key"
@@ -138,7 +139,7 @@ def crash_under_guests(work: Path) -> None:
     fleet.await_up(canary)
     assert [fleet.kernel(host) for host in guests] == [OLD] * 3
     running = [guest for host in guests for guest in fleet.on(host, "virsh list --name").split()]
-    lost = set(sum(guests.values(), [])) - set(running)
+    lost = set(chain(*guests.values())) - set(running)
     assert 0 < len(lost) <= 3 and lost <= set(members(fleet)[canary]["turn"]["vms_at_failure"]), lost
     for guest in running:
         fleet.check_alive(guest)

@@ -13,6 +13,7 @@ IMAGE = Path("/var/cache/decant-lab/kexec")
 OLD, NEW = ((IMAGE / f"{age}-kernel").read_text().strip() for age in ("old", "new"))
 # The last byte of each machine's addresses, as the image has them.
 BYTES = {"ctl": "01", "a": "10", "b": "11", "c": "12"}
+MACHINE = "-accel tcg -cpu max,la57=off -M q35 -m 1536 -nodefaults -display none -device i6300esb"
 PATIENCE_S = 1800
 STARTED = time.monotonic()
 
@@ -62,7 +63,7 @@ class Fleet:
         subprocess.run(["qemu-img", "create", "-qfqcow2", "-Fraw", "-b", IMAGE / "disk", disk], check=True)
         subprocess.run(["ip", "tuntap", "add", tap, "mode", "tap"], check=True)
         subprocess.run(["ip", "link", "set", tap, "master", "fleet", "up"], check=True)
-        machine = "-accel tcg -cpu max,la57=off -M q35 -m 1536 -nodefaults -display none -device i6300esb".split()
+        machine = MACHINE.split()
         machine += ["-serial", f"file:{self.work}/{name}.console", "-drive", f"file={disk},if=virtio,cache=unsafe"]
         machine += ["-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"]
         machine += ["-device", f"virtio-net-pci,netdev=net,romfile=,mac=52:54:00:00:00:{BYTES[name]}"]
@@ -76,7 +77,9 @@ class Fleet:
         ssh = ["ssh", "-F", "none", "-i", str(IMAGE / "id_ed25519"), "-o", f"UserKnownHostsFile={IMAGE}/known_hosts"]
         ssh += ["-o", "ConnectTimeout=20", "-o", "ServerAliveInterval=30", "-o", "BatchMode=yes"]
         ssh += [f"root@192.0.2.{int(BYTES[name])}", f"bash --login -ec {shlex.quote(script)}"]
-        ended = subprocess.run(ssh, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        ended = subprocess.run(
+            ssh, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
+        )
         return ended.returncode, ended.stdout.strip()
 
     def on(self, name: str, script: str, expected: int = 0) -> str:

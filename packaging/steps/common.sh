@@ -1,4 +1,5 @@
 # shellcheck shell=bash
+# shellcheck disable=SC2034 # The steps use them.
 # What the steps share. See /usr/share/doc/decant/host-steps.md.
 set -euo pipefail
 shopt -s inherit_errexit

@@ -2,6 +2,7 @@
 # usage: steps.sh apt|upgrade|dnf|trial|raid
 # The package's steps, on a throwaway copy of this machine with no /sys. apt and dpkg are real, and know only packages that are made here.
 # GRUB, dnf, kexec and systemd are stand-ins that take notes. `make kexec` has the real ones.
+# shellcheck disable=SC1003,SC2015 # `bug` is meant for whichever part of a line fails.
 [ "${INSIDE-}" ] || INSIDE=1 exec unshare --mount --net "$0" "$@"
 broken() { echo "SET-UP FAILED: $*"; exit 2; }
 bug() { cat "$R/said" "$R/calls"; echo "BUG: $*"; exit 1; }
@@ -16,7 +17,7 @@ touch $R/{calls,said,dpkg/status,dev/null,etc/default/grub}; mount --bind /dev/n
 mount --bind $R/dpkg $R/var/lib/dpkg; mkdir -p $R/{boot/grub,etc/apt/{apt.conf.d,preferences.d},var/{lib/apt/lists,cache/apt/archives}/partial}
 # Only the programs that are named here can be run, so no real one of those others is.
 for it in bash sh env cat ls mv rm mkdir touch sed grep awk tr sort sync sleep dirname realpath tar diff find ldconfig start-stop-daemon \
-    apt-get apt-cache dpkg dpkg-{deb,split,query}; do ln -s "$(PATH=/usr/sbin:/usr/bin:/sbin command -v $it)" $R/stand-ins; done
+    apt-get apt-cache dpkg dpkg-{deb,split,query}; do ln -s "$(PATH=/usr/sbin:/usr/bin:/sbin command -v "$it")" $R/stand-ins; done
 
 stand_in() { printf '#!/bin/sh\necho "%s $*" >>/calls\n%s\n' "$1" "${2-}" >"$R/stand-ins/$1"; chmod +x "$R/stand-ins/$1"; }
 run() { env -i PATH=/stand-ins DECANT_KERNEL="${KERNEL-$NEW}" DECANT_REBOOT="${REBOOT-kexec}" DECANT_TRIAL_SECONDS=1 "$(command -v chroot)" $R "$@" </dev/null &>$R/said; }
@@ -47,7 +48,7 @@ boots $OLD; stand_in uname 'cat /release'; stand_in kexec; stand_in systemd-run
 echo 'deb [trusted=yes] file:/repo ./' >$R/etc/apt/sources.list; echo 'DPkg::Path "/stand-ins"; APT::Sandbox::User "root";' >$R/etc/apt/apt.conf
 if [ "$1" != dnf ]; then
     for release in $OLD $NEW; do
-        put_kernel /run/linux-image-$release $release; package linux-image-$release 1; package linux-headers-$release 1
+        put_kernel "/run/linux-image-$release" "$release"; package "linux-image-$release" 1; package "linux-headers-$release" 1
     done
     run dpkg -i /repo/linux-{image,headers}-$OLD-1.deb && run update-grub || broken "$(cat $R/said)"
 fi
@@ -92,7 +93,7 @@ trial)
     ! step install || bug "a kernel on trial could become the fall-back"
     step trial wait; has_called 'systemctl reboot' || bug "a kernel that is not confirmed stays"
     ! step confirm || bug "a host that is going down is confirmed"
-    for release in $OLD $NEW; do boots $release; step trial begin && step trial wait && ! has_called reboot || bug "a later boot is undone too"; done
+    for release in $OLD $NEW; do boots "$release"; step trial begin && step trial wait && ! has_called reboot || bug "a later boot is undone too"; done
     boots $OLD; step reboot && has_called "grub-reboot $(entry $NEW)" && default_is "$(entry $OLD)" || bug "no single try by a full boot"
     boots $NEW; step trial begin; echo stopping >$R/run/state; ! step confirm || bug "a host that is shutting down is confirmed"; rm $R/run/state
     step confirm && has_called decant-keep-kernel && step trial wait && ! has_called reboot || bug "a confirmed host reboots"
