@@ -179,24 +179,8 @@ pub enum Command {
     },
     /// Simulate a full-size patch night, with the real controller and modelled migrations
     Night {
-        /// The size of the fleet [default with --zone: 4000]
-        #[arg(long, required_unless_present = "zone", value_parser = clap::value_parser!(u32).range(20..=100_000))]
-        hosts: Option<u32>,
-        /// Simulate a zone: 40 domains a host, racks, three CPU generations, anti-affinity, churn and deaths
-        // Chooses the harder of two nights, and gains nothing. Off because it takes minutes. Use it
-        // after changing the planner. See journal/a-zone-in-a-night.md.
-        #[arg(long)]
-        zone: bool,
-        /// Give the zone 5% of spare memory and patches of 10 minutes, not 10% and 15
-        // Off for the same reason as `zone`.
-        #[arg(long, requires = "zone")]
-        tight: bool,
-        /// The share of each 25 Gbit link that migrations get
-        #[arg(long, default_value_t = 1.0)]
-        link_share: f64,
-        /// The seed of every draw
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
+        #[command(flatten)]
+        settings: night::Settings,
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,

@@ -53,13 +53,8 @@ fn execute(command: Command) -> Result<ExitCode> {
             let summary = decant_simulator::simulate(seeds, threads, max_violations.get());
             print(&summary, summary.ok, json)
         }
-        Command::Night { hosts, zone, tight, link_share, seed, json } => {
-            let kind = match (zone, tight) {
-                (false, _) => night::Kind::Uniform,
-                (true, false) => night::Kind::Zone,
-                (true, true) => night::Kind::TightZone,
-            };
-            let report = night::simulate(kind, hosts.unwrap_or(4000) as usize, link_share, seed)?;
+        Command::Night { settings, json } => {
+            let report = night::simulate(&settings)?;
             print(&report, report.ok, json)
         }
         Command::Run { file, predict: true, .. } => {

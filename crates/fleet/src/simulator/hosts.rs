@@ -88,10 +88,18 @@ impl<'a> Hosts<'a> {
 
         let migration = Migration { phase: Phase::Active, ..ordered(attempt) };
         self.publish(&migration, Some(VmState::Leaving), Some(VmState::Incoming));
-        let Work { setup_ms, precopy_bytes, postcopy_bytes } =
+        let Work { setup_ms, precopy_bytes, postcopy_bytes, disk_bytes, disk_rate } =
             (self.model)(&vm, self.links.path_rate(source, destination));
         let total_bytes = precopy_bytes + postcopy_bytes;
-        let flow = Flow { source, destination, setup_ms, total_bytes, ..Flow::default() };
+        let flow = Flow {
+            source,
+            destination,
+            setup_ms,
+            total_bytes,
+            disk_bytes,
+            disk_rate,
+            ..Flow::default()
+        };
         self.transfers.push(Transfer { migration, vm, flow, precopy_bytes });
         Ok(())
     }

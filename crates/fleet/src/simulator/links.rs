@@ -17,6 +17,10 @@ pub struct Work {
     pub precopy_bytes: u64,
     /// Bytes on the wire after the switchover.
     pub postcopy_bytes: u64,
+    /// The part of `precopy_bytes` that is a local disk. It goes first.
+    pub disk_bytes: u64,
+    /// The most bytes a second at which that is copied, whatever the link.
+    pub disk_rate: u64,
 }
 
 /// One migration's bytes. Hosts go by their indices.
@@ -26,6 +30,9 @@ pub(super) struct Flow {
     pub destination: usize,
     pub setup_ms: u64,
     pub total_bytes: u64,
+    /// See [`Work::disk_bytes`].
+    pub disk_bytes: u64,
+    pub disk_rate: u64,
     pub sent_bytes: u64,
     /// What the flow would have sent by now, had no uplink been full.
     pub unhindered_bytes: u64,
@@ -40,6 +47,14 @@ pub(super) struct Flow {
 impl Flow {
     pub fn remaining_bytes(&self) -> u64 {
         self.total_bytes.saturating_sub(self.sent_bytes)
+    }
+
+    /// The most that the flow has to offer in `ms`.
+    fn offer(&self, ms: u64) -> u64 {
+        match self.sent_bytes < self.disk_bytes {
+            true => bytes_in(ms, self.disk_rate).min(self.remaining_bytes()),
+            false => self.remaining_bytes(),
+        }
     }
 }
 
@@ -107,7 +122,7 @@ impl Links {
                 bytes_in(ms.saturating_sub(setup_ms), self.path_rate(source, destination));
             let path_allows =
                 in_time.min(bytes_in(ms, self.rates[destination]) - received[destination]);
-            let bytes = path_allows.min(budgets[source]).min(flow.remaining_bytes());
+            let bytes = path_allows.min(budgets[source]).min(flow.offer(ms));
             budgets[source] -= bytes;
             received[destination] += bytes;
             let is_first_on_path = bytes > 0 && busy.insert((source, destination));

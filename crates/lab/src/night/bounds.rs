@@ -3,47 +3,31 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashSet};
 
+use super::model::Costs;
 use super::site::Machine;
-
-/// A host's capacity is lost to the fleet while it patches, and what its VMs take is needed twice
-/// while they cross.
-///
-/// Both come out of the spare capacity, so the night is at least their sum, in byte-seconds, over
-/// that. A draining host takes no VMs, so the room that its departed VMs leave is idle too: on
-/// average, it is out by half.
-pub fn lower_bound_hours(machines: &[Machine], link_rate: f64, patch_ms: u64) -> f64 {
-    let used = |it: &Machine| (it.used_mib() << 20) as f64;
-    let capacity = |it: &Machine| (it.capacity_mib << 20) as f64;
-    let spare: f64 = machines.iter().map(|it| capacity(it) - used(it)).sum();
-    let cost =
-        |it: &Machine| capacity(it) * patch_ms as f64 / 1e3 + used(it) / 2.0 * used(it) / link_rate;
-    machines.iter().map(cost).sum::<f64>() / spare / 3600.0
-}
 
 /// The night of a planner that packs perfectly, moves each VM once, and has no rules to keep.
 ///
 /// All the spare memory starts as empty hosts. Each host in turn holds one of those while it drains
 /// at the full rate of its link and is patched, and one that never returns holds it for good. The
 /// night ends when the last host is due back. It is `None` if the spare hosts run out.
-pub fn floor_hours(
+pub fn floor_ms(
     machines: &[Machine],
-    link_rate: f64,
+    costs: Costs,
     patch_ms: u64,
     never_return: &HashSet<String>,
-) -> Option<f64> {
+) -> Option<u64> {
     let spare_mib: u64 = machines.iter().map(|it| it.capacity_mib - it.used_mib()).sum();
     let spare_hosts = spare_mib / machines.first()?.capacity_mib;
     let (mut free_at, mut end_ms) = (BinaryHeap::from(vec![Reverse(0); spare_hosts as usize]), 0);
     for machine in machines {
-        let works = machine.vms.iter().map(|(_, load)| load.work(link_rate));
-        let bytes: u64 = works.map(|work| work.precopy_bytes + work.postcopy_bytes).sum();
-        let back_ms = free_at.pop()?.0 + (bytes as f64 / link_rate * 1e3) as u64 + patch_ms;
+        let back_ms = free_at.pop()?.0 + (machine.drain_s(costs) * 1e3) as u64 + patch_ms;
         end_ms = back_ms.max(end_ms);
         if !never_return.contains(&machine.name) {
             free_at.push(Reverse(back_ms));
         }
     }
-    Some(end_ms as f64 / 3.6e6)
+    Some(end_ms)
 }
 
 #[cfg(test)]
@@ -65,8 +49,8 @@ mod tests {
         // 21 MiB are spare, which is two hosts.
         let machines = Vec::from_iter((0..7).map(machine));
         let floor = |lost: &[&str]| {
-            floor_hours(&machines, 1.0, 3_600_000, &lost.iter().map(|&it| it.into()).collect())
+            floor_ms(&machines, Costs::plain(1.0), 1, &lost.iter().map(|&it| it.into()).collect())
         };
-        assert_eq!([floor(&[]), floor(&["0"]), floor(&["0", "1"])], [Some(4.0), Some(6.0), None]);
+        assert_eq!([floor(&[]), floor(&["0"]), floor(&["0", "1"])], [Some(4), Some(6), None]);
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use super::draw::domain;
-use super::model::{LINK_RATE, Load, Writer};
+use super::model::{Costs, LINK_RATE, Load, Writer};
 use super::predict::time_drains;
 use super::site::{Machine, stage};
 use crate::clock::{self, Seconds};
@@ -68,7 +68,8 @@ pub fn compare(Sample { sizes, scale, seed }: Sample, options: Options) -> Resul
         vms,
         ..Machine::default()
     };
-    let (simulator, _) = stage(&[host("a", vms.collect()), host("b", Vec::new())], link_rate);
+    let (simulator, _) =
+        stage(&[host("a", vms.collect()), host("b", Vec::new())], Costs::plain(link_rate));
     let predicted_s = time_drains(simulator, &["a".into()])?;
 
     let (drain_s, wrong_pages) = drain(&Rig::start(2, link_rate * 8e-9, options)?, &works)?;

@@ -6,15 +6,14 @@ use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
-use super::model::{DOMAIN_SETUP_MS, Load, SETUP_MS, Writer};
+use super::model::{DOMAIN_SETUP_MS, Load, Writer};
 use super::site::Machine;
 use crate::draw::Generator;
 
 const VMS_PER_HOST: usize = 12;
-/// A host's VMs take this much, give or take [`UNEVENNESS_GB`]. A tenth of its capacity is spare.
+/// A host's VMs take this much, give or take [`UNEVENNESS_GB`].
 const USED_GB: u64 = 512;
 const UNEVENNESS_GB: u64 = 16;
-const CAPACITY_GB: u64 = 569;
 const BIG_GB: u64 = 256;
 const BIG_SHARE: f64 = 0.03;
 const OTHER_SIZES_GB: [u64; 6] = [4, 8, 16, 32, 64, 128];
@@ -32,16 +31,15 @@ const GENERATIONS: [usize; 3] = [80, 95, 110];
 const GROUPED_SHARE: f64 = 0.1;
 const GROUP_SIZE: usize = 3;
 
-/// Like hosts of twelve VMs, with no racks.
-pub fn machines(hosts: usize, random: &mut Generator) -> Vec<Machine> {
+/// Like hosts of twelve domains, with no racks, and with this share of their memory spare.
+pub fn machines(hosts: usize, spare: f64, random: &mut Generator) -> Vec<Machine> {
+    let capacity_gb = (USED_GB as f64 / (1.0 - spare)).round() as u64;
     let has_big = hosts_with_big_vms(hosts, random);
     let machine = |(host, big): (usize, bool)| Machine {
         name: format!("h{host}"),
-        capacity_mib: CAPACITY_GB * MIB_PER_GB,
+        capacity_mib: capacity_gb * MIB_PER_GB,
         vms: (sizes(big, random).into_iter().enumerate())
-            .map(|(index, gb)| {
-                (VmSpec::new(&format!("h{host}-{index}"), gb * MIB_PER_GB, ""), load(gb, random))
-            })
+            .map(|(index, gb)| domain(&format!("h{host}-{index}"), gb, random))
             .collect(),
         ..Machine::default()
     };
@@ -72,10 +70,7 @@ pub fn zone(hosts: usize, spare: f64, random: &mut Generator) -> Vec<Machine> {
 pub fn domain(name: &str, gb: u64, random: &mut Generator) -> (VmSpec, Load) {
     let settings =
         DomainSettings { uuid: name.into(), engine: Some(MigrationEngine::Decant), why: None };
-    (
-        settings.into_spec(name, gb * MIB_PER_GB),
-        Load { setup_ms: DOMAIN_SETUP_MS, ..load(gb, random) },
-    )
+    (settings.into_spec(name, gb * MIB_PER_GB), load(gb, random))
 }
 
 /// Puts some VMs into anti-affinity groups. A group is of one generation, so that its VMs compete
@@ -132,5 +127,5 @@ fn load(gb: u64, random: &mut Generator) -> Load {
         set_bytes: bytes * random.random_range(0.05..1.0),
         bytes_per_second: BIG_DIRTY_RATE * gb as f64 / BIG_GB as f64 * random.random::<f64>(),
     };
-    Load { bytes, writers: vec![writer], setup_ms: SETUP_MS }
+    Load { bytes, writers: vec![writer], setup_ms: DOMAIN_SETUP_MS }
 }

@@ -6,6 +6,7 @@ pub mod calibration;
 mod churn;
 mod draw;
 mod model;
+mod phases;
 mod predict;
 mod report;
 mod scenario;
@@ -14,6 +15,7 @@ mod spare;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use decant_api::agent::Attempt;
 use decant_api::rollout::{Stage, StartRollout, State};
 use decant_api::{Parameters, Phase, VmSpec, VmState};
 use decant_fleet::simulator::FleetSimulator;
@@ -25,12 +27,12 @@ use crate::draw::{Generator, generator};
 use crate::progress::progress;
 use crate::workload::Invalid;
 use churn::Churn;
-use model::LINK_RATE;
+pub use phases::{Phases, Quantiles};
 pub use predict::predict;
 pub use report::Report;
-pub use scenario::Kind;
-use scenario::{Fault, HOUR_MS, MINUTE_MS, NeverReturn, Scenario};
-pub use spare::SpareHours;
+pub use scenario::Settings;
+use scenario::{Fault, HOUR_MS, MINUTE_MS, Scenario};
+pub use spare::SpareMinutes;
 
 /// Where links drop out, each does about this often,
 const BLIP_EVERY_MS: f64 = 2.0 * HOUR_MS;
@@ -47,8 +49,8 @@ const TAKEOVER_MS: u64 = 10_000;
 /// The leader dies once the number of moves under way has reached no new high for this long.
 const PEAK_MS: u64 = 10_000;
 /// The spare capacity is accounted for at every so many ticks.
-const ACCOUNTING_TICKS: u64 = 15;
-const PROGRESS_MS: u64 = 30 * MINUTE_MS;
+const ACCOUNTING_TICKS: u64 = 5;
+const PROGRESS_MS: u64 = 10 * MINUTE_MS;
 const GIVE_UP_HOURS: f64 = 24.0;
 
 /// What is in store.
@@ -75,38 +77,35 @@ struct Night {
     alive: HashSet<String>,
     /// The most moves that have been under way, and when.
     peak: (usize, u64),
+    /// When the canaries had passed, which starts the clock.
+    start_ms: Option<u64>,
+    /// The time for which each host's link has carried the moves that left it, once the clock ran.
+    sending_s: HashMap<String, f64>,
+    loads: site::Loads,
     moves: usize,
     postcopy_ms: u64,
     report: Report,
 }
 
-/// Simulates a rollout over a fleet drawn from `seed`.
-pub fn simulate(kind: Kind, hosts: usize, link_share: f64, seed: u64) -> Result<Report, Invalid> {
-    if !(0.01..=1.0).contains(&link_share) {
-        return Err(Invalid::new("`--link-share` must be from 0.01 to 1"));
-    }
-    let (mut random, link_rate) = (generator([seed]), LINK_RATE * link_share);
-    let mut scenario = Scenario::draw(kind, hosts, link_rate, &mut random);
-    let faults = std::mem::take(&mut scenario.faults);
-    let Scenario { ref machines, patch_ms, ref policy, .. } = scenario;
-    let (mut simulator, loads) = site::stage(machines, link_rate);
+/// Simulates a rollout over a fleet that is drawn at random.
+pub fn simulate(settings: &Settings) -> Result<Report, Invalid> {
+    let (seed, mut random) = (settings.seed, generator([settings.seed]));
+    let scenario = Scenario::draw(settings, &mut random)?;
+    let Scenario { ref machines, costs, ref policy, .. } = scenario;
+    let (mut simulator, loads) = site::stage(machines, costs);
     scenario.uplink_rate.inspect(|&rate| simulator.set_uplink_rate(rate as u64));
-    let rollout = StartRollout { hosts: Vec::new(), policy: policy.clone() };
+    let rollout = StartRollout { policy: policy.clone(), ..StartRollout::default() };
     simulator.fleet.start_rollout(rollout, 0).map_err(Invalid::new)?;
     let alive: HashSet<_> = loads.borrow().keys().cloned().collect();
     let vms = alive.len();
-    let report = Report {
-        simulation: true,
-        lower_bound_hours: bounds::lower_bound_hours(machines, link_rate, patch_ms),
-        floor_hours: match &scenario.never_return {
-            NeverReturn::These(hosts) => bounds::floor_hours(machines, link_rate, patch_ms, hosts),
-            NeverReturn::ByChance(_) => None,
-        },
-        ..Report::default()
-    };
+    let floor_minutes = scenario.floor_ms.map(minutes);
+    let report = Report { simulation: true, floor_minutes, ..Report::default() };
     let mut night = Night {
-        tick_ms: if kind == Kind::Uniform { TICK_MS } else { ZONE_TICK_MS },
+        tick_ms: if scenario.is_zone { ZONE_TICK_MS } else { TICK_MS },
         simulator,
+        start_ms: None,
+        sending_s: HashMap::new(),
+        loads: loads.clone(),
         churn: Churn::new(vms as f64 * scenario.churn / HOUR_MS, loads, generator([seed, 1])),
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),
         scenario,
@@ -119,11 +118,14 @@ pub fn simulate(kind: Kind, hosts: usize, link_share: f64, seed: u64) -> Result<
         postcopy_ms: 0,
         report,
     };
-    faults.into_iter().for_each(|(at_ms, fault)| night.schedule(at_ms, Event::Fault(fault)));
     while night.goes_on() {
         night.tick();
     }
     Ok(night.finish(vms))
+}
+
+fn minutes(ms: u64) -> f64 {
+    ms as f64 / MINUTE_MS as f64
 }
 
 impl Night {
@@ -134,12 +136,21 @@ impl Night {
 
     fn tick(&mut self) {
         let now_ms = self.simulator.now_ms();
+        if self.start_ms.is_none() && self.simulator.fleet.canaries_left() == 0 {
+            self.start_ms = Some(now_ms);
+            for (in_ms, fault) in std::mem::take(&mut self.scenario.faults) {
+                self.schedule(in_ms, Event::Fault(fault));
+            }
+        }
         let later = self.agenda.split_off(&(now_ms + 1));
         for event in std::mem::replace(&mut self.agenda, later).into_values().flatten() {
             self.happen(event);
         }
         let chance = self.hosts.len() as f64 * self.tick_ms as f64 / BLIP_EVERY_MS;
-        if self.scenario.has_blips && self.random.random_bool(chance.min(1.0)) {
+        if self.scenario.has_blips
+            && self.start_ms.is_some()
+            && self.random.random_bool(chance.min(1.0))
+        {
             let host = self.hosts.choose(&mut self.random).expect("there are hosts").clone();
             let length_ms = self.random.random_range(TICK_MS..=LONGEST_BLIP_MS);
             self.cut_off(host, length_ms);
@@ -147,13 +158,15 @@ impl Night {
         self.churn.catch_up(&mut self.simulator, &self.hosts, &mut self.alive);
         for order in self.simulator.tick(self.tick_ms) {
             match order {
-                Order::Move(it) => self.count_move(&it.attempt.vm, &it.attempt.destination),
+                Order::Move(it) => self.count_move(&it.attempt),
                 Order::Patch { host } => self.patch(host),
                 _ => {}
             }
         }
-        self.kill_leader_at_peak(now_ms);
-        self.account(now_ms);
+        if let Some(start_ms) = self.start_ms {
+            self.kill_leader_at_peak(now_ms);
+            self.account(now_ms - start_ms);
+        }
     }
 
     fn happen(&mut self, event: Event) {
@@ -216,7 +229,12 @@ impl Night {
         }
     }
 
-    fn count_move(&mut self, VmSpec { name, anti_affinity_group, .. }: &VmSpec, destination: &str) {
+    fn count_move(&mut self, Attempt { vm, source, destination, .. }: &Attempt) {
+        let VmSpec { name, anti_affinity_group, .. } = vm;
+        let costs = self.scenario.costs;
+        let work = self.loads.borrow()[name].work(costs);
+        *self.sending_s.entry(source.clone()).or_default() +=
+            (work.precopy_bytes + work.postcopy_bytes) as f64 / costs.link_rate;
         let mut others =
             self.simulator.copies_on(destination).iter().filter(|it| it.spec.name != *name);
         let is_breach = anti_affinity_group.is_some()
@@ -228,15 +246,10 @@ impl Night {
     /// Takes the controller at its word: whatever is still on the host dies.
     fn patch(&mut self, host: String) {
         self.simulator.power_off(&host);
-        let is_lost = match &self.scenario.never_return {
-            NeverReturn::ByChance(chance) => self.random.random_bool(*chance),
-            NeverReturn::These(hosts) => hosts.contains(&host),
-        };
-        if !is_lost {
+        if !(self.start_ms.is_some() && self.scenario.never_return.contains(&host)) {
             self.schedule(self.scenario.patch_ms, Event::Boots(host.clone()));
         }
         let due_ms = self.simulator.now_ms() + self.scenario.patch_ms;
-        self.report.last_due_hours = due_ms as f64 / HOUR_MS;
         self.switched_off.insert(host, due_ms);
     }
 
@@ -244,23 +257,23 @@ impl Night {
         self.agenda.entry(self.simulator.now_ms() + in_ms).or_default().push(event);
     }
 
-    fn account(&mut self, now_ms: u64) {
+    /// `clock_ms` counts from the end of the canaries.
+    fn account(&mut self, clock_ms: u64) {
+        let now_ms = self.simulator.now_ms();
         let out = self.simulator.fleet.hosts_out();
         self.report.most_out = self.report.most_out.max(out);
         let in_postcopy = self.simulator.moves().filter(|it| it.phase == Phase::PostcopyActive);
         self.postcopy_ms += in_postcopy.count() as u64 * self.tick_ms;
         let interval_ms = ACCOUNTING_TICKS * self.tick_ms;
-        if now_ms.is_multiple_of(interval_ms) {
+        if clock_ms.is_multiple_of(interval_ms) {
             let is_lost = |host: &str| self.switched_off.get(host).is_some_and(|&it| now_ms > it);
-            let (hours, capacity_mib) =
-                (interval_ms as f64 / HOUR_MS, self.scenario.machines[0].capacity_mib);
-            self.report.spare_hours.add(hours, &self.simulator, capacity_mib, is_lost);
+            let capacity_mib = self.scenario.machines[0].capacity_mib;
+            let spare = &mut self.report.spare_minutes;
+            spare.add(minutes(interval_ms), &self.simulator, capacity_mib, is_lost);
         }
-        if now_ms.is_multiple_of(PROGRESS_MS) {
-            let (hours, moves) = (now_ms as f64 / HOUR_MS, self.moves);
-            progress(format_args!(
-                "{hours:.1} h into the night: {out} hosts are out, after {moves} moves"
-            ));
+        if clock_ms.is_multiple_of(PROGRESS_MS) {
+            let (minutes, moves) = (minutes(clock_ms), self.moves);
+            progress(format_args!("after {minutes:.0} min and {moves} moves, {out} hosts are out"));
         }
     }
 
@@ -282,16 +295,21 @@ impl Night {
         let vms_lost = self.alive.iter().filter(|name| copies.get(name) != Some(&1)).count();
         let wrongs = [vms_lost, report.hosts_left, report.anti_affinity_breaches];
         let refusals = [self.simulator.refused_moves(), self.churn.refused];
-        let now_ms = self.simulator.now_ms() as f64;
+        let start_ms = self.start_ms.unwrap_or(0);
+        let clock_ms = self.simulator.now_ms() - start_ms;
+        let phases = Phases::of(&rollout.hosts, start_ms, &self.sending_s);
         Report {
             ok: rollout.state == State::Finished && wrongs == [0; 3] && refusals == [0; 2],
-            hours: now_ms / HOUR_MS,
+            minutes: phases.back.last,
+            end_minutes: minutes(clock_ms),
+            canary_minutes: minutes(start_ms),
+            phases,
             moves_per_vm: self.moves as f64 / vms as f64,
             refused_moves: self.simulator.refused_moves(),
             vms_lost,
             vms_created: self.churn.created,
             refused_creations: self.churn.refused,
-            mean_in_postcopy: self.postcopy_ms as f64 / now_ms,
+            mean_in_postcopy: self.postcopy_ms as f64 / clock_ms as f64,
             slowest_step_ms: self.simulator.slowest_step().as_secs_f64() * 1e3,
             ..report
         }

@@ -15,12 +15,32 @@ pub const LINK_RATE: f64 = 3.125e9;
 pub const SETUP_MS: u64 = 50;
 /// The same for a domain, with all of libvirt's calls. `decant-lab bench model` checks it.
 pub const DOMAIN_SETUP_MS: u64 = 1000;
-/// Bytes on the link for each byte of a page: frames, TLS, TCP, and gaps.
-const OVERHEAD: f64 = 1.03;
+/// The time of memory that does not compress, over the link's own: frames, TLS, TCP, and gaps.
+pub const RANDOM_RATIO: f64 = 1.03;
+/// One local disk is copied at this rate: 4 GiB took 10.1 s, on a link of 25 Gbit/s.
+const DISK_RATE: u64 = 425_000_000;
 /// Precopy ends when what is left takes no longer than this, or a round has not halved it.
 const BRIEF: Seconds = 0.005;
 /// The time between an agent's samples of a guest.
 const SAMPLING: Seconds = 0.5;
+
+/// What a fleet's moves cost.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    /// The bytes a second of a host's link.
+    pub link_rate: f64,
+    /// The time that a byte of memory takes, over the link's own time for it.
+    pub ratio: f64,
+    /// The bytes of local disk that go with each byte of memory. They are not compressed.
+    pub disk_share: f64,
+}
+
+impl Costs {
+    /// Memory that does not compress, and no local disks.
+    pub fn plain(link_rate: f64) -> Self {
+        Self { link_rate, ratio: RANDOM_RATIO, disk_share: 0.0 }
+    }
+}
 
 /// A guest, as far as it matters to the link.
 #[derive(Clone, Debug)]
@@ -40,20 +60,46 @@ pub struct Writer {
     pub bytes_per_second: f64,
 }
 
+impl Writer {
+    /// The share of the set that is stale after a round of `time`, which has sent this share of it.
+    /// The engine protects each chunk just before it sends it, so an earlier write to that is free.
+    fn stale_share(&self, sent: f64, time: Seconds) -> f64 {
+        let writes_per_page = self.bytes_per_second * time / self.set_bytes;
+        if !writes_per_page.is_normal() {
+            return 0.0;
+        }
+        let written = -(-writes_per_page).exp_m1();
+        sent * (1.0 - written / writes_per_page) + (1.0 - sent) * written
+    }
+}
+
 impl Load {
-    /// `link_rate` is in bytes a second. The move has the link to itself, as the oldest of a host's
-    /// does.
-    pub fn work(&self, link_rate: f64) -> Work {
+    /// The move has the link to itself, as the oldest of a host's does.
+    pub fn work(&self, Costs { link_rate, ratio, disk_share }: Costs) -> Work {
         let (mut round, mut sent) = (self.bytes, 0.0);
-        loop {
+        // The share of each writer's set that the round sends.
+        let mut dirty = vec![1.0; self.writers.len()];
+        let missing = loop {
             sent += round;
-            let missing = self.dirtied_in(round * OVERHEAD / link_rate);
+            let time = round * ratio / link_rate;
+            let writers = self.writers.iter().zip(&mut dirty);
+            let stale = writers.map(|(writer, share)| {
+                *share = writer.stale_share(*share, time);
+                *share * writer.set_bytes
+            });
+            let missing = stale.sum::<f64>().min(self.bytes);
             if missing / link_rate <= BRIEF || 2.0 * missing > round {
-                let [precopy_bytes, postcopy_bytes] =
-                    [sent, missing].map(|it| (it * OVERHEAD) as u64);
-                return Work { setup_ms: self.setup_ms, precopy_bytes, postcopy_bytes };
+                break missing;
             }
             round = missing;
+        };
+        let disk_bytes = (self.bytes * disk_share * RANDOM_RATIO) as u64;
+        Work {
+            setup_ms: self.setup_ms,
+            precopy_bytes: disk_bytes + (sent * ratio) as u64,
+            postcopy_bytes: (missing * ratio) as u64,
+            disk_bytes,
+            disk_rate: DISK_RATE,
         }
     }
 

@@ -4,7 +4,7 @@ use decant_api::VmSpec;
 use decant_api::controller::Drain;
 use decant_fleet::simulator::FleetSimulator;
 
-use super::model::{LINK_RATE, Load};
+use super::model::{Costs, LINK_RATE, Load};
 use super::site::{Machine, stage};
 use crate::clock::Seconds;
 use crate::workload::{Fleet, Invalid};
@@ -23,7 +23,7 @@ pub fn predict(fleet: &Fleet) -> Result<Seconds, Invalid> {
             .collect(),
         ..Machine::default()
     });
-    let (mut simulator, _) = stage(&machines.collect::<Vec<_>>(), LINK_RATE);
+    let (mut simulator, _) = stage(&machines.collect::<Vec<_>>(), Costs::plain(LINK_RATE));
     for host in &fleet.hosts {
         simulator.set_link_rate(&host.name, (host.link_gbit * 1e9 / 8.0) as u64);
     }

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::spare::SpareHours;
+use super::phases::Phases;
+use super::spare::SpareMinutes;
 
 /// How a simulated night went.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -13,17 +14,19 @@ pub struct Report {
     pub ok: bool,
     /// Always true: no page was really moved.
     pub simulation: bool,
-    /// Until the last host was back, or given up on.
-    pub hours: f64,
-    /// Until the last host was due back, which is where the floor ends too.
-    pub last_due_hours: f64,
-    /// With perfect packing, idle guests, no failure, and each VM moved once.
-    pub lower_bound_hours: f64,
-    /// With perfect packing and each VM moved once, but in whole turns, with the guests' writes,
-    /// and without the hosts that never return. Only a zone has one.
-    pub floor_hours: Option<f64>,
-    /// Where `hours` went.
-    pub spare_hours: SpareHours,
+    /// From the end of the canaries until the last living host was back.
+    pub minutes: f64,
+    /// The same until the rollout had given up on the others too.
+    pub end_minutes: f64,
+    /// What the canaries took before that.
+    pub canary_minutes: f64,
+    /// With perfect packing and each VM moved once, in whole turns, and without the hosts that never
+    /// return. `None` if those use up the spare memory.
+    pub floor_minutes: Option<f64>,
+    /// When the hosts passed each step, and what their turns were spent on.
+    pub phases: Phases,
+    /// Where the spare memory spent `minutes`.
+    pub spare_minutes: SpareMinutes,
     /// Moves started, failed ones too, for each VM.
     pub moves_per_vm: f64,
     /// Moves to a host on which the VM cannot run.
@@ -58,20 +61,27 @@ pub struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { hours, lower_bound_hours, moves_per_vm, vms_lost, blips, .. } = self;
+        let Self { minutes, end_minutes, canary_minutes, moves_per_vm, vms_lost, blips, .. } = self;
         let Self { hosts_patched, hosts_failed, hosts_left, most_out, slowest_step_ms, .. } = self;
         let Self { refused_moves, anti_affinity_breaches, vms_died_with_hosts, .. } = self;
-        let floor = self.floor_hours.map(|it| format!("floor {it:.2} h, ")).unwrap_or_default();
+        let floor = self
+            .floor_minutes
+            .map(|it| format!(", or {:.2} times its floor of {it:.1}", minutes / it));
         writeln!(
             f,
             "This is a simulation: the real controller, with modelled hosts and migrations."
         )?;
-        writeln!(f, "night         {hours:.2} h ({floor}lower bound {lower_bound_hours:.2} h)")?;
+        writeln!(f, "night         {minutes:.1} min{}", floor.unwrap_or_default())?;
+        writeln!(
+            f,
+            "besides       {canary_minutes:.1} min of canaries before it; given up on the rest after {end_minutes:.1}"
+        )?;
+        writeln!(f, "{}", self.phases)?;
         writeln!(
             f,
             "hosts         {hosts_patched} patched, {hosts_failed} failed, {hosts_left} left, at most {most_out} out"
         )?;
-        writeln!(f, "spare room    {}", self.spare_hours)?;
+        writeln!(f, "spare room    {}", self.spare_minutes)?;
         writeln!(
             f,
             "moves a VM    {moves_per_vm:.3}; {refused_moves} refused, {anti_affinity_breaches} against anti-affinity"

@@ -1,16 +1,18 @@
 //! The inputs of a night.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
-use decant_api::rollout::Policy;
+use decant_api::rollout::{Checks, Policy};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::bounds::lower_bound_hours;
+use super::bounds::floor_ms;
 use super::draw::{self, HOSTS_PER_RACK, MIB_PER_GB};
-use super::model::LINK_RATE;
+use super::model::{Costs, LINK_RATE, RANDOM_RATIO};
 use super::site::Machine;
 use crate::draw::Generator;
+use crate::workload::Invalid;
 
 pub const MINUTE_MS: u64 = 60_000;
 pub const HOUR_MS: f64 = 3.6e6;
@@ -21,15 +23,64 @@ const UPLINK_RATE: f64 = 5.0 * LINK_RATE;
 /// what is created in about 80 seconds.
 const HEADROOM_GB: (u64, f64) = (512, 0.5);
 
+/// The share of a local disk that holds data.
+const DISK_FILL: f64 = 1.0 / 3.0;
+
 /// Which night to simulate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Like hosts of twelve VMs, whose links drop out now and then.
-    Uniform,
-    /// Racks, CPU generations, groups, churn and deaths; a tenth spare, and 15 minutes to patch.
-    Zone,
-    /// The same with a twentieth spare, and 10 minutes to patch.
-    TightZone,
+#[derive(Clone, Debug, clap::Args)]
+pub struct Settings {
+    /// The size of the fleet [default with --zone: 4000]
+    #[arg(long, required_unless_present = "zone", value_parser = clap::value_parser!(u32).range(20..=100_000))]
+    hosts: Option<u32>,
+    /// Simulate a zone: 40 domains a host, racks, three CPU generations, anti-affinity, churn and deaths
+    // Chooses the harder of two nights, and gains nothing. Off because it takes minutes. Use it
+    // after changing the planner. See journal/a-zone-in-a-night.md.
+    #[arg(long)]
+    zone: bool,
+    /// How long a host is away, from its handover until its agent answers again; under 30m
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = humantime::parse_duration)]
+    away: Duration,
+    /// The spare memory, in percent, scattered over all hosts; from 4 to 90
+    #[arg(long, value_name = "PERCENT", default_value_t = 10.0)]
+    spare: f64,
+    /// A drain's time over its link's own, as `bench drain` gives it; what the guests write meanwhile comes on top
+    #[arg(long, default_value_t = RANDOM_RATIO)]
+    ratio: f64,
+    /// Give each VM a local disk of so many times its RAM, a third full, which is copied in its move
+    #[arg(long, value_name = "TIMES", default_value_t = 0.0)]
+    disks: f64,
+    /// The hosts that never return from their patch, in percent [default: 2, or 1 with --zone]
+    #[arg(long, value_name = "PERCENT")]
+    never_return: Option<f64>,
+    /// The rollout's canaries; the clock starts once they have passed
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    canaries: u8,
+    /// The share of each 25 Gbit link that migrations get
+    #[arg(long, default_value_t = 1.0)]
+    link_share: f64,
+    /// The seed of every draw
+    #[arg(long, default_value_t = 1)]
+    pub(super) seed: u64,
+}
+
+impl Settings {
+    fn check(&self) -> Result<(), Invalid> {
+        let ranges = [
+            ("--away", self.away.as_secs_f64(), 1.0..=1799.0, " seconds"),
+            ("--spare", self.spare, 4.0..=90.0, ""),
+            ("--ratio", self.ratio, 0.05..=20.0, ""),
+            ("--disks", self.disks, 0.0..=100.0, ""),
+            ("--never-return", self.never_return.unwrap_or(0.0), 0.0..=100.0, ""),
+            ("--link-share", self.link_share, 0.01..=1.0, ""),
+        ];
+        match ranges.into_iter().find(|(_, value, range, _)| !range.contains(value)) {
+            Some((flag, _, range, unit)) => {
+                let (least, most) = range.into_inner();
+                Err(Invalid::new(format!("`{flag}` must be from {least} to {most}{unit}")))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 /// A fault that is planned before the night begins.
@@ -40,72 +91,81 @@ pub enum Fault {
     RackIsCut(Vec<String>),
 }
 
-/// Which hosts do not come back from their patch.
-pub enum NeverReturn {
-    ByChance(f64),
-    These(HashSet<String>),
-}
-
 pub struct Scenario {
+    pub is_zone: bool,
     pub machines: Vec<Machine>,
+    pub costs: Costs,
     pub policy: Policy,
     pub patch_ms: u64,
     pub uplink_rate: Option<f64>,
-    pub never_return: NeverReturn,
+    /// The hosts that do not come back from their patch, unless they are canaries.
+    pub never_return: HashSet<String>,
+    /// See [`floor_ms`].
+    pub floor_ms: Option<u64>,
     /// The share of the VMs that is deleted each hour, and created again.
     pub churn: f64,
     pub has_blips: bool,
     /// Whether the leader dies when the most moves are under way.
     pub kills_leader: bool,
+    /// Each with its time since the canaries have passed.
     pub faults: Vec<(u64, Fault)>,
 }
 
 impl Scenario {
-    pub fn draw(kind: Kind, hosts: usize, link_rate: f64, random: &mut Generator) -> Self {
-        match kind {
-            Kind::Uniform => Self {
-                machines: draw::machines(hosts, random),
-                policy: Policy::default(),
-                patch_ms: 15 * MINUTE_MS,
-                uplink_rate: None,
-                never_return: NeverReturn::ByChance(0.02),
-                churn: 0.0,
-                has_blips: true,
-                kills_leader: false,
-                faults: Vec::new(),
-            },
-            Kind::Zone => {
-                Self::zone(draw::zone(hosts, 0.1, random), 15 * MINUTE_MS, link_rate, random)
-            }
-            Kind::TightZone => {
-                Self::zone(draw::zone(hosts, 0.05, random), 10 * MINUTE_MS, link_rate, random)
-            }
-        }
+    pub fn draw(settings: &Settings, random: &mut Generator) -> Result<Self, Invalid> {
+        settings.check()?;
+        let (hosts, spare) = (settings.hosts.unwrap_or(4000) as usize, settings.spare / 100.0);
+        let (machines, lost_percent) = match settings.zone {
+            true => (draw::zone(hosts, spare, random), 1.0),
+            false => (draw::machines(hosts, spare, random), 2.0),
+        };
+        let lost = (hosts as f64 * settings.never_return.unwrap_or(lost_percent) / 100.0).round();
+        let never_return =
+            machines.sample(random, lost as usize).map(|it| it.name.clone()).collect();
+        let costs = Costs {
+            link_rate: LINK_RATE * settings.link_share,
+            ratio: settings.ratio,
+            disk_share: settings.disks * DISK_FILL,
+        };
+        let patch_ms = settings.away.as_millis() as u64;
+        let checks = Checks { canaries: settings.canaries.into(), ..Checks::default() };
+        let uniform = Self {
+            is_zone: settings.zone,
+            floor_ms: floor_ms(&machines, costs, patch_ms, &never_return),
+            machines,
+            costs,
+            policy: Policy { checks, ..Policy::default() },
+            patch_ms,
+            uplink_rate: None,
+            never_return,
+            churn: 0.0,
+            has_blips: true,
+            kills_leader: false,
+            faults: Vec::new(),
+        };
+        Ok(if settings.zone { uniform.into_zone(random) } else { uniform })
     }
 
-    fn zone(machines: Vec<Machine>, patch_ms: u64, link_rate: f64, random: &mut Generator) -> Self {
-        let names = Vec::from_iter(machines.iter().map(|it| it.name.clone()));
-        let never_return = names.sample(random, (names.len() + 50) / 100).cloned().collect();
-        let racks = Vec::from_iter(names.chunks(HOSTS_PER_RACK));
-        let rack = racks.choose(random).expect("there are hosts").to_vec();
-        // No night is shorter, so every fault comes while the rollout runs.
-        let night_ms = (lower_bound_hours(&machines, link_rate, patch_ms) * HOUR_MS) as u64;
+    fn into_zone(self, random: &mut Generator) -> Self {
+        let racks = Vec::from_iter(self.machines.chunks(HOSTS_PER_RACK));
+        let rack = racks.choose(random).expect("there are hosts");
+        let rack = rack.iter().map(|machine| machine.name.clone()).collect();
+        // No night is much shorter than its floor, so every fault comes while the rollout runs.
+        let night_ms = self.floor_ms.unwrap_or(self.patch_ms) * 3 / 4;
         let faults = [Fault::HostDies, Fault::HostDies, Fault::RackIsCut(rack)];
-        let headroom_gb = HEADROOM_GB.0 + (HEADROOM_GB.1 * names.len() as f64) as u64;
+        let headroom_gb = HEADROOM_GB.0 + (HEADROOM_GB.1 * self.machines.len() as f64) as u64;
         Self {
-            machines,
             policy: Policy {
-                links_per_uplink: Some((UPLINK_RATE / link_rate) as usize),
+                links_per_uplink: Some((UPLINK_RATE / self.costs.link_rate) as usize),
                 headroom_mib: Some(headroom_gb * MIB_PER_GB),
-                ..Policy::default()
+                ..self.policy
             },
-            patch_ms,
             uplink_rate: Some(UPLINK_RATE),
-            never_return: NeverReturn::These(never_return),
             churn: 0.025,
             has_blips: false,
             kills_leader: true,
             faults: faults.map(|fault| (random.random_range(..night_ms), fault)).into(),
+            ..self
         }
     }
 }

@@ -10,7 +10,7 @@ use decant_api::{LIBVIRT, Vm, VmSpec, VmState};
 use decant_fleet::simulator::FleetSimulator;
 use decant_fleet::state::{HostIntent, Intent};
 
-use super::model::Load;
+use super::model::{Costs, Load};
 
 /// Each guest's load, by its name. The simulator reads it, and churn adds to it.
 pub type Loads = Rc<RefCell<HashMap<String, Load>>>;
@@ -26,8 +26,8 @@ pub struct Machine {
     pub vms: Vec<(VmSpec, Load)>,
 }
 
-/// A real controller before these hosts, whose links carry `link_rate` bytes a second.
-pub fn stage(machines: &[Machine], link_rate: f64) -> (FleetSimulator<'static>, Loads) {
+/// A real controller before these hosts.
+pub fn stage(machines: &[Machine], costs: Costs) -> (FleetSimulator<'static>, Loads) {
     let nowhere = ([0, 0, 0, 0], 0).into();
     let host = |it: &Machine| (it.name.clone(), HostIntent::new(nowhere, it.rack.clone()));
     let intent = Intent { hosts: machines.iter().map(host).collect(), ..Intent::default() };
@@ -35,13 +35,22 @@ pub fn stage(machines: &[Machine], link_rate: f64) -> (FleetSimulator<'static>, 
     let loads =
         Loads::new(RefCell::new(vms.map(|(vm, load)| (vm.name.clone(), load.clone())).collect()));
     let (reports, known) = (machines.iter().map(Machine::report).collect(), loads.clone());
-    let work = move |vm: &VmSpec, rate| known.borrow()[&vm.name].work(rate as f64);
-    (FleetSimulator::new(intent, reports, link_rate as u64, work), loads)
+    let work = move |vm: &VmSpec, rate| {
+        known.borrow()[&vm.name].work(Costs { link_rate: rate as f64, ..costs })
+    };
+    (FleetSimulator::new(intent, reports, costs.link_rate as u64, work), loads)
 }
 
 impl Machine {
     pub fn used_mib(&self) -> u64 {
         self.vms.iter().map(|(vm, _)| vm.memory_mib).sum()
+    }
+
+    /// The time for which the host's link is busy, if each of its VMs moves once.
+    pub fn drain_s(&self, costs: Costs) -> f64 {
+        let works = self.vms.iter().map(|(_, load)| load.work(costs));
+        works.map(|work| work.precopy_bytes + work.postcopy_bytes).sum::<u64>() as f64
+            / costs.link_rate
     }
 
     fn report(&self) -> Report {

@@ -36,7 +36,7 @@ impl Fleet {
     }
 
     /// How many more hosts must return before the rest may be taken out.
-    pub(in crate::state) fn canaries_left(&self) -> usize {
+    pub fn canaries_left(&self) -> usize {
         let wanted = self.policy().checks.canaries;
         let is_patched = |it: &&HostRecord| it.intent.rollout_step == Some(RolloutStep::Patched);
         wanted - self.hosts.values().filter(is_patched).take(wanted).count()
