@@ -23,6 +23,8 @@ enum Cost {
     TwoMoves,
     /// Other VMs move too, to make room.
     Evictions,
+    /// Those other VMs displace yet others.
+    Chains,
     /// The VMs take room that a newer generation needs. Only a generation with no host out does so.
     Borrowing,
 }
@@ -33,6 +35,8 @@ enum Cost {
 const TRIES: usize = 8;
 /// The same when no host is out, and the rollout may be about to be called blocked.
 const TRIES_WHEN_STALLED: usize = 64;
+/// A try with chains of evictions takes so many times as long.
+const CHAIN_EFFORT: usize = 8;
 
 /// The hosts that are out, as a plan adds to them.
 #[derive(Debug)]
@@ -117,7 +121,7 @@ impl<'a> CapacityTable<'a> {
     fn admit_at_any_cost(&mut self, admission: &mut Admission<'a>) {
         use Cost::*;
         let snapshot = self.snapshot;
-        for cost in [OneMove, TwoMoves, Evictions, Borrowing] {
+        for cost in [OneMove, TwoMoves, Evictions, Chains, Borrowing] {
             let by_merit = |host: usize| match cost {
                 // Hosts with the biggest VMs first: those fit only on hosts that are empty from
                 // patching.
@@ -159,6 +163,7 @@ impl<'a> CapacityTable<'a> {
             let (class, rack) = (self.capacity(host).class, admission.rack_use(self, host));
             let Limits { max_unavailable, max_unavailable_per_rack, .. } = admission.limits;
             let tries = if admission.out > 0 { TRIES } else { TRIES_WHEN_STALLED };
+            let tries = if cost == Cost::Chains { tries / CHAIN_EFFORT } else { tries };
             if admission.out >= max_unavailable {
                 break;
             } else if failures[class] >= tries && !hosts[host].vms().is_empty() {
@@ -204,6 +209,7 @@ impl<'a> CapacityTable<'a> {
                 }
                 Cost::TwoMoves => table.place_tightest(subject, |_| true),
                 Cost::Evictions | Cost::Borrowing => table.place_or_evict(subject),
+                Cost::Chains => table.place_or_evict_in_chains(subject),
             })
         });
         self.set_open(host, !placed);

@@ -8,7 +8,7 @@
 use decant_api::traits::{Names, TraitKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::capacity::CapacityTable;
+use super::capacity::{CapacityTable, HostCapacity};
 use super::occupancy::address;
 use super::snapshot::Patch;
 
@@ -47,7 +47,11 @@ impl<'a> CapacityTable<'a> {
             if host.patch == Patch::Done || !host.reachable || host.occupancy.has_stuck() {
                 continue;
             }
-            let class = self.capacity(index).class;
+            let HostCapacity { class, vacating, .. } = *self.capacity(index);
+            // These VMs have their room.
+            if vacating == host.vms().len() {
+                continue;
+            }
             for cpu in host.occupancy.cpus.iter().map(Option::as_ref) {
                 if seen.insert((class, address(cpu))) {
                     demands.entry(class).or_default().push(cpu);

@@ -35,7 +35,13 @@ impl<'a> CapacityTable<'a> {
     /// Places one VM by any means: on a known-good host, then on any suitable one, then by evicting
     /// other VMs.
     pub(super) fn place_or_evict(&mut self, subject: VmToPlace<'a>) -> bool {
-        self.fit(subject) || self.make_room(subject)
+        self.fit(subject) || self.make_room(subject, subject.source(), false)
+    }
+
+    /// The same, and the evicted VMs may evict smaller ones in turn. That gathers gaps which are
+    /// smaller than most VMs.
+    pub(super) fn place_or_evict_in_chains(&mut self, subject: VmToPlace<'a>) -> bool {
+        self.place_or_evict(subject) || self.make_room(subject, subject.source(), true)
     }
 
     /// Places one VM by best fit, without evicting others.
@@ -50,42 +56,56 @@ impl<'a> CapacityTable<'a> {
         first(Strictness::KnownGood).or_else(|| first(Strictness::Any))
     }
 
-    /// Evicts VMs from the host where that takes the fewest moves, and then the fewest bytes.
-    fn make_room(&mut self, subject: VmToPlace<'a>) -> bool {
+    /// Evicts VMs from the host where that takes the fewest moves, and then the fewest bytes. All
+    /// those moves serve the drain of `purpose`.
+    fn make_room(&mut self, subject: VmToPlace<'a>, purpose: usize, may_chain: bool) -> bool {
         let before = self.reservations().len();
         let hosts = self.candidates(subject, 0, Fit::Roomiest, Strictness::Any);
+        let hosts = Vec::from_iter(hosts.take(SHORTLIST));
         let mut cheapest = None;
-        for host in hosts.take(SHORTLIST).collect::<Vec<_>>() {
-            if self.evict_for(host, subject) {
+        for host in hosts {
+            if self.evict_for(host, subject, purpose, may_chain) {
+                if may_chain {
+                    // Comparing chains would cost more time than it saves moves.
+                    return true;
+                }
                 let moves = &self.reservations()[before..];
-                let cost =
-                    (moves.len(), moves.iter().map(|assignment| assignment.vm.mib()).sum::<i64>());
+                let cost = (moves.len(), moves.iter().map(|it| it.vm.mib()).sum::<i64>());
                 cheapest = Some(cheapest.unwrap_or((cost, host)).min((cost, host)));
             }
             self.roll_back(before);
         }
-        cheapest.is_some_and(|(_, host)| self.evict_for(host, subject))
+        cheapest.is_some_and(|(_, host)| self.evict_for(host, subject, purpose, false))
     }
 
-    /// Evicts VMs from a host until `subject` fits. They go only where memory is free already, so
-    /// no two moves can wait for each other. On failure the caller rolls back.
-    fn evict_for(&mut self, host: usize, subject: VmToPlace<'a>) -> bool {
-        let purpose = subject.source();
+    /// Evicts VMs from a host until `subject` fits. Each reservation waits only for earlier ones.
+    /// On failure the caller rolls back.
+    fn evict_for(
+        &mut self,
+        host: usize,
+        subject: VmToPlace<'a>,
+        purpose: usize,
+        may_chain: bool,
+    ) -> bool {
         let mut residents = self.waiting(host);
-        while self.capacity(host).free_soon_mib() < subject.vm.mib() {
+        let was_open = self.set_open(host, false);
+        while self.capacity(host).free_soon_mib() < subject.vm.mib() && !residents.is_empty() {
             let lacking = subject.vm.mib() - self.capacity(host).free_soon_mib();
             // Evict the smallest VM that frees enough; failing that, the biggest.
             residents.sort_by_key(|it| (it.vm.mib() < lacking, (it.vm.mib() - lacking).abs()));
-            if residents.is_empty() {
-                return false;
-            }
             let resident = residents.remove(0);
             if let Some(destination) = self.tightest(resident) {
-                self.reserve(Assignment { vm: resident.vm, source: host, destination, purpose });
+                self.reserve(Assignment { purpose, ..Assignment::of(resident, destination) });
+            } else if may_chain && resident.vm.mib() < subject.vm.mib() {
+                self.make_room(resident, purpose, false);
             }
         }
-        self.reserve_move(subject, host);
-        true
+        self.set_open(host, was_open);
+        let fits = self.capacity(host).free_soon_mib() >= subject.vm.mib();
+        if fits {
+            self.reserve(Assignment { purpose, ..Assignment::of(subject, host) });
+        }
+        fits
     }
 
     pub(super) fn reserve_move(&mut self, subject: VmToPlace<'a>, destination: usize) {

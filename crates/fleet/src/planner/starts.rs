@@ -60,7 +60,6 @@ impl<'a> CapacityTable<'a> {
         let counts =
             hosts.iter().map(|it| (it.occupancy.leaving.count, it.occupancy.arriving.count));
         let (mut leaving, mut arriving): (Vec<_>, Vec<_>) = counts.unzip();
-        let mut free_mib: Vec<i64> = hosts.iter().map(Host::free_mib).collect();
         let (mut outflows, mut uplinks) = (self.outflows(), self.uplinks());
         let has_spare_link: FxHashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
@@ -88,13 +87,11 @@ impl<'a> CapacityTable<'a> {
                 && !is_on_hold(assignment)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < usual.saturating_mul(2)
-                && free_mib[destination] >= vm.mib()
                 && uplinks.as_ref().is_none_or(|it| it.have_room_for(self.crossing(assignment)));
             if can_start {
                 uplinks.iter_mut().for_each(|it| it.add(self.crossing(assignment)));
                 leaving[source] += 1;
                 arriving[destination] += 1;
-                free_mib[destination] -= vm.mib();
                 *outflow.on_path.entry(destination).or_default() += 1;
                 outflow.on_slow_paths += usize::from(is_slow);
                 outflow.remaining_bytes += self.load(vm, source).nonzero_bytes as f64;
@@ -108,7 +105,12 @@ impl<'a> CapacityTable<'a> {
     /// only to keep the link busy come last, and the smallest of them first.
     fn in_starting_order(&self) -> Vec<(Assignment<'a>, PathEstimate, Wait)> {
         let awaits_probes = self.awaits_probes();
-        let connected = self.reservations().iter().filter(|it| self.is_connected(it));
+        // Room goes to the oldest reservation first, so no two moves can wait for each other.
+        let mut free_mib = Vec::from_iter(self.snapshot.hosts.iter().map(Host::free_mib));
+        let connected = self.reservations().iter().filter(|it| {
+            free_mib[it.destination] -= it.vm.mib();
+            free_mib[it.destination] >= 0 && self.is_connected(it)
+        });
         let all =
             connected.map(|it| (*it, self.path(it.source, it.destination), awaits_probes(it)));
         let mut queue = Vec::from_iter(all.filter(|(.., wait)| *wait != Wait::Yes));
