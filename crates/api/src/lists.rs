@@ -90,6 +90,8 @@ list_query! {
     PastMoveQuery {
         /// The period is this many milliseconds up to now, and not the latest rollout's.
         last_ms: u64,
+        /// The period is this rollout's, and not the latest one's.
+        rollout: u64,
         /// Only the moves that left this host.
         host: String,
         /// Only the moves of VMs of this name.

@@ -17,6 +17,9 @@ pub struct StartRebalance {
     /// For `back`: where they were this many milliseconds ago. With `null`, when the latest rollout
     /// began, or the latest drain of `host` if that is later.
     pub ago_ms: Option<u64>,
+    /// For `back`: where they were when this rollout began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<u64>,
     /// The most moves at once. With `null`, one for every ten hosts, and four at least.
     pub max_concurrent: Option<usize>,
 }

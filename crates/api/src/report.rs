@@ -16,6 +16,9 @@ use crate::rollout::{State, Turn};
 pub struct ReportQuery {
     /// The period is this many milliseconds up to now, and not the latest rollout's.
     pub last_ms: Option<u64>,
+    /// The period is this rollout's, and not the latest one's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<u64>,
     /// Only this host, and the moves that left it.
     pub host: Option<String>,
     /// Only the moves of VMs of this name, and no hosts.
@@ -31,7 +34,7 @@ pub struct NightReport {
     pub until_ms: Option<u64>,
     /// Set if the store has dropped moves of the period: those that ended up to this time.
     pub dropped_until_ms: Option<u64>,
-    /// The state of the latest rollout, if that falls in the period.
+    /// The state of the rollout that was named; or of the latest, if that falls in the period.
     pub rollout: Option<State>,
     /// The time zone of that rollout's windows.
     pub time_zone: Option<String>,

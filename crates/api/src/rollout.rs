@@ -1,5 +1,5 @@
-//! The controller's API for rollouts, which take hosts through drain, patch and return. There is
-//! one at a time.
+//! The controller's API for rollouts, which take hosts through drain, patch and return. One runs
+//! at a time, and the earlier ones are kept.
 //!
 //! Its routes are listed in `decant_http::routes`.
 
@@ -9,16 +9,25 @@ use utoipa::ToSchema;
 pub use crate::controller::Unmovable;
 use crate::controller::{Blocker, is_default};
 use crate::exposure::Exposure;
+use crate::rules::Labels;
 use crate::steps::Reboot;
 
 /// Starts a rollout.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct StartRollout {
-    /// The hosts to patch; all, if this is empty.
+    /// The hosts to patch; all that the policy's `selector` matches, if this is empty.
     pub hosts: Vec<String>,
     /// The rollout's limits.
     pub policy: Policy,
+}
+
+/// Starts a rollout of the hosts that an earlier one has left unpatched, with that one's policy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RetryRollout {
+    /// The earlier rollout. With `null`, the latest.
+    pub id: Option<u64>,
 }
 
 /// An operator's limits on a rollout. A host is *out* from its cordon until it is back or has
@@ -37,7 +46,8 @@ pub struct Policy {
     /// The rollout pauses at more failed hosts and lost VMs than this. With `null`, that is 10 and
     /// one for every 50 patched hosts, but at most one for every 20 hosts.
     pub max_failures: Option<usize>,
-    /// A host has failed if it is not back this long after it was handed over.
+    /// A host has failed if it is not back this long after it was handed over. The default, 30 minutes,
+    /// is shortened for a silent host once the returns of others have been timed.
     pub patch_timeout_ms: u64,
     /// Whether a host counts as back only once it has rebooted.
     pub reboot: bool,
@@ -70,6 +80,15 @@ pub struct Policy {
     /// `install_hook` and `patch_hook` are then not run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub host_steps: Option<Reboot>,
+    /// Only hosts that have all these labels are patched. The key `rack` also matches a host's rack.
+    #[serde(skip_serializing_if = "Labels::is_empty")]
+    pub selector: Labels,
+    /// The planner fills no host's memory beyond so many percent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_fill_percent: Option<u8>,
+    /// The planner gives no host more vCPUs than this for every hundred of its processors.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_vcpu_percent: Option<u32>,
 }
 
 /// What a patched host must pass before it returns to service, besides the controller's `check_hook`.
@@ -84,10 +103,10 @@ pub struct Checks {
     pub skip_patched: bool,
     /// Checks that fail are repeated for so long. Then the host has failed.
     pub timeout_ms: u64,
-    /// So many hosts must be back in service before any other is taken out. Until then, any failure
-    /// pauses the rollout.
+    /// So many hosts must have stayed up under a few guests before any other is taken out. Until then,
+    /// any failure pauses the rollout. After that, patched hosts get their first guests in growing waves.
     pub canaries: usize,
-    /// How long a canary must keep passing its checks before it returns to service.
+    /// How long a canary must carry those guests, and keep passing its checks.
     pub min_ready_ms: u64,
 }
 
@@ -161,6 +180,9 @@ pub struct Turn {
     pub patched_ms: Option<u64>,
     /// When it returned to service.
     pub back_ms: Option<u64>,
+    /// When it had stayed up under guests for long enough, in a rollout that has canaries.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proven_ms: Option<u64>,
     /// Its kernel when it was taken out, if its agent said.
     pub kernel_before: Option<String>,
     /// Its kernel when it returned, or failed its checks.
@@ -179,6 +201,16 @@ pub struct Turn {
     /// The last lines of the step that runs; or else of the step or hook that failed, or that rebooted the host.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub last_lines: Vec<String>,
+}
+
+impl Turn {
+    /// See [`Member::is_kernel_unchanged`]. The host must be patched.
+    pub fn has_kept_its_kernel(&self, policy: &Policy) -> bool {
+        policy.reboot
+            && policy.checks.kernel.is_none()
+            && self.kernel_before.is_some()
+            && self.kernel_before == self.kernel_after
+    }
 }
 
 impl Default for Policy {
@@ -223,6 +255,12 @@ impl Default for Policy {
             // because it installs packages and reboots, which only the operator can ask for. Set it
             // unless hosts are patched another way. See journal/host-steps.md.
             host_steps: None,
+            selector: Labels::new(),
+            // Both keep guests from being crowded, where the default only spreads them as it can. Off
+            // because they may block a rollout. Set them if a crowded guest is worse than an unpatched
+            // host. See journal/spreading-a-rollout.md.
+            max_fill_percent: None,
+            max_vcpu_percent: None,
         }
     }
 }
@@ -230,6 +268,12 @@ impl Default for Policy {
 /// A rollout, under way or ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rollout {
+    /// The rollout's number. A controller of 0.3.0 gives none.
+    #[serde(default)]
+    pub id: u64,
+    /// The rollout whose unpatched hosts it retries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_of: Option<u64>,
     /// The rollout's state.
     #[serde(flatten)]
     pub state: State,
@@ -258,6 +302,47 @@ pub struct Rollout {
     /// Who is not on the rollout's kernel now, if it names one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exposure: Option<Exposure>,
+}
+
+/// A rollout in brief.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RolloutSummary {
+    /// The rollout's number.
+    pub id: u64,
+    /// The rollout whose unpatched hosts it retries.
+    pub retry_of: Option<u64>,
+    /// The rollout's state.
+    #[serde(flatten)]
+    pub state: State,
+    /// When it started, in milliseconds since 1970.
+    pub started_ms: u64,
+    /// When it finished or was aborted.
+    pub ended_ms: Option<u64>,
+    /// The kernel that it named.
+    pub kernel: Option<String>,
+    /// The labels by which it chose its hosts.
+    pub selector: Labels,
+    /// The hosts that it has patched.
+    pub patched: usize,
+    /// The hosts that have failed.
+    pub failed: usize,
+    /// The others, but for those that had the patch already.
+    pub left: usize,
+}
+
+impl From<Rollout> for RolloutSummary {
+    fn from(rollout: Rollout) -> Self {
+        let Rollout { id, retry_of, state, started_ms, ended_ms, policy, hosts, skipped, .. } =
+            rollout;
+        let count =
+            |wanted: fn(&Stage) -> bool| hosts.iter().filter(|host| wanted(&host.stage)).count();
+        let patched = count(|stage| *stage == Stage::Patched);
+        let failed = count(|stage| matches!(stage, Stage::Failed { .. }));
+        let blocked = skipped.iter().filter(|host| host.blocked_by.is_some()).count();
+        let left = hosts.len() - patched - failed + blocked;
+        let (kernel, selector) = (policy.checks.kernel, policy.selector);
+        Self { id, retry_of, state, started_ms, ended_ms, kernel, selector, patched, failed, left }
+    }
 }
 
 /// A host that a rollout has left out.
@@ -356,6 +441,12 @@ pub struct Forecast {
     pub duration_ms: u64,
     /// The most hosts out at once.
     pub peak_unavailable: usize,
+    /// The host whose memory a move fills most, at that moment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fullest: Option<HostLoad>,
+    /// The same by vCPUs for each processor, where agents tell those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busiest: Option<HostLoad>,
     /// The hosts, in the order in which they are patched.
     pub patches: Vec<PlannedPatch>,
     /// The moves, in the order of their starts.
@@ -365,6 +456,23 @@ pub struct Forecast {
     /// The moves that their hosts would refuse, and that the forecast avoids.
     #[serde(default)]
     pub refusals: Vec<crate::controller::Refusal>,
+}
+
+/// What a host carries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostLoad {
+    /// The host.
+    pub host: String,
+    /// The number of its VMs.
+    pub vms: usize,
+    /// Their memory.
+    pub used_mib: u64,
+    /// The limit on that.
+    pub capacity_mib: u64,
+    /// Their vCPUs, as far as those are known.
+    pub vcpus: u32,
+    /// The host's processors, or 0 if its agent does not say.
+    pub processors: u32,
 }
 
 /// How far a dry run has come. Its watch ends with `done` or `failed`.

@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::controller::{Unmovable, is_default};
 use crate::migration::{is_default_brownout, is_default_throttle};
 use crate::rollout::{Checks, Policy, Schedule};
+use crate::rules::Labels;
 use crate::steps::Reboot;
 use crate::{Parameters, VmSpec};
 
@@ -100,6 +101,12 @@ struct LaterGoals {
     unmovable: Unmovable,
     #[serde(default, skip_serializing_if = "Option::is_none", with = "self")]
     host_steps: Option<Reboot>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    selector: Labels,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_fill_percent: Option<u8>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    max_vcpu_percent: Option<u32>,
 }
 
 trait HasGoals {
@@ -153,6 +160,9 @@ impl HasGoals for Policy {
             max_installing: self.max_installing.take(),
             unmovable: std::mem::take(&mut self.unmovable),
             host_steps: self.host_steps.take(),
+            selector: std::mem::take(&mut self.selector),
+            max_fill_percent: self.max_fill_percent.take(),
+            max_vcpu_percent: self.max_vcpu_percent.take(),
             ..LaterGoals::default()
         }
     }
@@ -162,7 +172,9 @@ impl HasGoals for Policy {
         (self.links_per_uplink, self.headroom_mib) = (later.links_per_uplink, later.headroom_mib);
         (self.checks, self.schedule) = (later.checks, later.schedule);
         (self.max_installing, self.unmovable) = (later.max_installing, later.unmovable);
-        self.host_steps = later.host_steps;
+        (self.host_steps, self.selector) = (later.host_steps, later.selector);
+        (self.max_fill_percent, self.max_vcpu_percent) =
+            (later.max_fill_percent, later.max_vcpu_percent);
     }
 }
 

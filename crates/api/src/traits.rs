@@ -31,6 +31,9 @@ pub enum TraitKind {
     SharedDirectory,
     /// One of the agent's `local_directories`.
     LocalDirectory,
+    /// A processor that is online, by its number. A domain needs those that it is pinned to and has
+    /// to itself, and is put on no host where another domain needs one of them.
+    Processor,
     /// A kind that a later release has added. It rules no host out.
     #[serde(other)]
     Unknown,
@@ -38,9 +41,17 @@ pub enum TraitKind {
 
 impl TraitKind {
     /// The kinds that can rule a host out, in the order of their discriminants.
-    pub const ALL: [Self; 6] = {
+    pub const ALL: [Self; 7] = {
         use TraitKind::*;
-        [CpuFeature, MachineType, NetworkDevice, Network, SharedDirectory, LocalDirectory]
+        [
+            CpuFeature,
+            MachineType,
+            NetworkDevice,
+            Network,
+            SharedDirectory,
+            LocalDirectory,
+            Processor,
+        ]
     };
 
     /// One of the `needed` traits that a host with the `present` ones lacks.
@@ -69,6 +80,7 @@ impl fmt::Display for TraitKind {
             Self::Network => "active libvirt network",
             Self::SharedDirectory => "entry in `directories` for",
             Self::LocalDirectory => "entry in `local_directories` for",
+            Self::Processor => "processor",
             Self::Unknown => "trait",
         })
     }
@@ -89,6 +101,9 @@ pub struct DomainNeeds {
     /// The disks that a move would copy.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub disks: Vec<NeededDisk>,
+    /// How many vCPUs each domain has, by its name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub vcpus: BTreeMap<String, u16>,
 }
 
 impl DomainNeeds {
@@ -109,6 +124,7 @@ impl DomainNeeds {
             self.add(vm, needed.kind, &needed.names);
         }
         self.disks.extend(other.disks.iter().filter(|it| it.vm == vm).cloned());
+        self.vcpus.extend(other.vcpus.get(vm).map(|&vcpus| (vm.into(), vcpus)));
     }
 
     /// Forgets a domain.
@@ -116,6 +132,7 @@ impl DomainNeeds {
         self.traits.iter_mut().for_each(|it| it.vms.retain(|name| name != vm));
         self.traits.retain(|it| !it.vms.is_empty());
         self.disks.retain(|it| it.vm != vm);
+        self.vcpus.remove(vm);
     }
 }
 

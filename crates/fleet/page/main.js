@@ -3,7 +3,7 @@
 import { showDrain } from "./drain.js";
 import { showFleet } from "./fleet.js";
 import { showMigration, showMigrations } from "./migration.js";
-import { showRebalance, showReport } from "./report.js";
+import { showRebalance, showReport, showRollouts } from "./report.js";
 import { showRollout } from "./rollout.js";
 import { MAX_ROWS, faint, show } from "./show.js";
 import { showVms } from "./vms.js";
@@ -47,6 +47,7 @@ async function refreshDetails() {
     refreshDrain(overview),
     (areListsDue || search.value !== searched) && refreshVms(search.value),
     areListsDue && get("report").then(showReport),
+    areListsDue && get("rollouts").then(showRollouts),
   ]);
   if (areListsDue) listsDue = performance.now() + LISTS_MS_PER_HOST * overview.hosts.length;
 }

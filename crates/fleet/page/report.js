@@ -1,4 +1,4 @@
-// The report's totals, and the latest rebalance.
+// The report's totals, the rollouts that are kept, and the latest rebalance.
 
 import { clockOf, count, faint, make, row, show, table, time, word } from "./show.js";
 
@@ -22,6 +22,18 @@ export function showReport({ since_ms, until_ms, dropped_until_ms, time_zone, to
     totals.longest_downtime_us === null ? "" : make("p", {}, `Downtime: median ${median}, 99th percentile ${p99}, longest ${longest}${bounds}.`),
     dropped_until_ms === null ? "" : word("blocked", `The moves until ${clock(dropped_until_ms)} are no longer kept.`),
   );
+}
+
+export function showRollouts(rollouts) {
+  document.getElementById("rollouts").parentElement.hidden = !rollouts.length;
+  const toRow = ({ id, retry_of, state, started_ms, kernel, selector, patched, failed, left }) => {
+    const labels = Object.entries(selector).map(([key, value]) => `${key}=${value}`);
+    const terms = [kernel, ...labels, retry_of && `a retry of ${retry_of}`].filter(Boolean);
+    const link = (name) => make("a", { href: `v2/report/${name}.csv?rollout=${id}`, download: `rollout-${id}-${name}.csv` }, name);
+    const counts = `${patched} patched, ${failed} failed, ${left} left`;
+    return row({}, `${id}`, clockOf()(started_ms), word(state), counts, terms.join(", "), link("hosts"), link("moves"));
+  };
+  show("rollouts", table(rollouts.toReversed(), toRow, "`decant rollout list`"));
 }
 
 export function showRebalance({ rebalance }) {

@@ -82,7 +82,7 @@ function terms({ skipped = [], policy: { checks, unmovable, host_steps } }) {
   const sentences = [
     host_steps && `Each host patches itself, and reboots by ${host_steps === "kexec" ? "kexec" : "a full boot"}.`,
     checks?.kernel && `A patched host must run kernel ${checks.kernel}.`,
-    checks?.canaries && `Canaries: ${checks.canaries}, each healthy for ${time(checks.min_ready_ms)}.`,
+    checks?.canaries && `Canaries: ${checks.canaries}, each healthy under guests for ${time(checks.min_ready_ms)}.`,
     unmovable && `VMs that cannot move: ${unmovable}.`,
     patched && `${count(patched, "host")} had the patch already.`,
   ].filter(Boolean);

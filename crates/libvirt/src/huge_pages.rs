@@ -1,6 +1,7 @@
 //! Whether a domain's RAM comes from its host's pool of huge pages.
 
 use crate::DomainXml;
+use crate::processors::parse_set;
 use crate::xml::text_of;
 
 impl DomainXml<'_> {
@@ -11,21 +12,13 @@ impl DomainXml<'_> {
         let nodesets = Vec::from_iter(pages.map(|page| page.attribute("nodeset")));
         let is_huge = |cell: usize| {
             nodesets.is_empty()
-                || nodesets.iter().any(|set| set.is_none_or(|set| has_node(set, cell)))
+                || nodesets.iter().any(|set| set.is_none_or(|set| parse_set(set).contains(&cell)))
         };
         let mut page_sizes_kib = self.all("devices/memory/source/pagesize").map(text_of);
         self.has("memoryBacking/hugepages")
             && (0..self.all("cpu/numa/cell").count()).all(is_huge)
             && page_sizes_kib.all(|kib| kib != "4")
     }
-}
-
-/// libvirt writes a set as ranges, such as `0-3,5`.
-fn has_node(nodeset: &str, node: usize) -> bool {
-    nodeset.split(',').any(|range| {
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        matches!((first.parse(), last.parse()), (Ok(first), Ok(last)) if (first..=last).contains(&node))
-    })
 }
 
 #[cfg(test)]

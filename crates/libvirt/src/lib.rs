@@ -22,6 +22,7 @@ mod managed_save;
 pub mod message;
 pub mod network_disks;
 mod networks;
+pub mod processors;
 mod qemu_events;
 mod secrets;
 mod stream;

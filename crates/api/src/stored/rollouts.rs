@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::controller::{Blocker, Unmovable};
 use crate::rebalance::Stranded;
 use crate::rollout::{Checks, DailyWindow, Policy, Schedule, State, Turn};
+use crate::rules::Labels;
 use crate::steps::Reboot;
 
 storable! {
@@ -49,6 +50,12 @@ struct StoredPolicy {
     unmovable: Unmovable,
     #[serde(skip)]
     host_steps: Option<Reboot>,
+    #[serde(skip)]
+    selector: Labels,
+    #[serde(skip)]
+    max_fill_percent: Option<u8>,
+    #[serde(skip)]
+    max_vcpu_percent: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,6 +110,8 @@ struct StoredTurn {
     handed_over_ms: Option<u64>,
     patched_ms: Option<u64>,
     back_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    proven_ms: Option<u64>,
     kernel_before: Option<String>,
     kernel_after: Option<String>,
     is_canary: bool,

@@ -28,6 +28,9 @@ pub enum Command {
         /// Where they were this long ago instead, such as 12h
         #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
         ago: Option<u64>,
+        /// Where they were when this rollout began instead, by its number in `rollout list`
+        #[arg(long, value_name = "ID", conflicts_with = "ago")]
+        rollout: Option<u64>,
         #[command(flatten)]
         options: Options,
     },
@@ -56,9 +59,11 @@ pub struct Options {
 impl Command {
     pub async fn run(self, session: &Session) -> Result<(), Error> {
         let Session { controller, output } = session;
-        let (goal, host, ago_ms, Options { max_concurrent, dry_run, wait }) = match self {
-            Self::Back { to, ago, options } => (RebalanceGoal::Back, to, ago, options),
-            Self::Spread(options) => (RebalanceGoal::Spread, None, None, options),
+        let (goal, host, ago_ms, rollout, Options { max_concurrent, dry_run, wait }) = match self {
+            Self::Back { to, ago, rollout, options } => {
+                (RebalanceGoal::Back, to, ago, rollout, options)
+            }
+            Self::Spread(options) => (RebalanceGoal::Spread, None, None, None, options),
             Self::Status => {
                 output.result(&controller.rebalance().await?, status);
                 return Ok(());
@@ -68,7 +73,7 @@ impl Command {
                 return Ok(());
             }
         };
-        let request = StartRebalance { goal, host, ago_ms, max_concurrent };
+        let request = StartRebalance { goal, host, ago_ms, rollout, max_concurrent };
         match dry_run {
             true => rehearse(session, &request).await,
             false => start(session, &request, wait).await,

@@ -20,6 +20,9 @@ pub struct Args {
     /// Cover this much time up to now instead, such as 12h
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     since: Option<u64>,
+    /// Cover an earlier rollout instead, by its number in `rollout list`
+    #[arg(long, value_name = "ID", conflicts_with = "since")]
+    rollout: Option<u64>,
     /// Only this host, and the moves that left it
     #[arg(long)]
     host: Option<String>,
@@ -51,11 +54,16 @@ struct WholeReport {
 
 impl Args {
     pub async fn run(self, Session { controller, output }: &Session) -> Result<(), Error> {
-        let Self { since: last_ms, host, vm, summary, csv } = self;
-        let query = ReportQuery { last_ms, host: host.clone(), vm: vm.clone() };
+        let Self { since: last_ms, rollout, host, vm, summary, csv } = self;
+        let query = ReportQuery { last_ms, rollout, host: host.clone(), vm: vm.clone() };
         let report = controller.report(&query);
-        let moves =
-            controller.past_moves(PastMoveQuery { last_ms, host, vm, ..Default::default() });
+        let moves = controller.past_moves(PastMoveQuery {
+            last_ms,
+            rollout,
+            host,
+            vm,
+            ..Default::default()
+        });
         let print = |csv: String| output.done(csv.trim_end_matches('\n').into());
         match csv {
             Some(_) if output.json => {

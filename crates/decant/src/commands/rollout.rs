@@ -3,13 +3,16 @@
 use std::collections::HashMap;
 
 use decant_api::rollout::{
-    Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, Rollout, Schedule, Stage,
-    StartRollout, State, Unmovable,
+    Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, RetryRollout, Rollout, Schedule,
+    Stage, StartRollout, State, Unmovable,
 };
 use decant_api::steps::Reboot;
 
+use decant_api::rules::Labels;
+
+use super::vm_rules::parse_selector;
 use crate::session::{Session, Wait};
-use crate::show::rollout::{forecast, headline, outlook, stage, status};
+use crate::show::rollout::{forecast, headline, list, outlook, stage, status};
 use crate::{Error, units};
 
 /// What a dry run takes `--patch-time` to be.
@@ -30,7 +33,20 @@ Examples:
   decant rollout start --start-time 22:00 --end-time 06:00 --time-zone Europe/Berlin")]
     Start(Box<Start>),
     /// Show how far the rollout has come, and what holds it up
-    Status,
+    Status {
+        /// An earlier rollout, by its number in `rollout list`
+        id: Option<u64>,
+    },
+    /// List the latest rollout, and those before it
+    List,
+    /// Patch the hosts that a rollout has left unpatched, with the same limits and checks
+    #[command(after_help = "Examples:\n  decant rollout retry\n  decant rollout retry 7")]
+    Retry {
+        /// That rollout, by its number in `rollout list`; by default the latest
+        id: Option<u64>,
+        #[command(flatten)]
+        wait: Wait,
+    },
     /// Take no further host out, and hand none over
     Pause,
     /// Go on after a pause
@@ -48,9 +64,13 @@ Examples:
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("uses_link").multiple(true)))]
 #[command(group(clap::ArgGroup::new("uses_patch_time").args(["dry_run", "start_time"]).multiple(true)))]
+#[command(group(clap::ArgGroup::new("has_canaries").args(["canaries", "reboot"]).multiple(true)))]
 pub struct Start {
     /// The hosts to patch; by default all
     hosts: Vec<String>,
+    /// Patch only the hosts that have all these labels; `rack=NAME` also matches a rack
+    #[arg(long, value_name = "KEY=VALUE,...", value_parser = parse_selector)]
+    selector: Option<Labels>,
     /// Hosts out of service at once; by default as many as spare capacity allows
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "N")]
@@ -70,10 +90,18 @@ pub struct Start {
     // Off by default: see `Policy` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "SIZE", value_parser = units::parse_mib)]
     headroom: Option<u64>,
+    /// Fill no host's memory beyond this, such as 80%; by default VMs are spread as room allows
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "PERCENT", value_parser = parse_fill)]
+    max_fill: Option<u8>,
+    /// Give no host more vCPUs than this for each of its processors, such as 4 or 1.5
+    // Off by default: see `Policy` in crates/api/src/rollout.rs.
+    #[arg(long, value_name = "RATIO", value_parser = parse_vcpu_percent)]
+    max_vcpu_ratio: Option<u32>,
     /// Pause at more failed hosts and lost VMs than this; by default 10 and 2% of those patched, but at most 5% of all
     #[arg(long, value_name = "N")]
     max_failures: Option<usize>,
-    /// Give up on a host that is not back this long after its handover [default: 30m]
+    /// Give up on a host that is not back this long after its handover [default: 30m, or as little as 10m for a silent host once others are back]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     patch_timeout: Option<u64>,
     /// How long it is meant to take, such as 6h, for the web page and alerts; unlike `--end-time`, it stops nothing
@@ -113,12 +141,12 @@ pub struct Start {
     /// Give up on a host whose checks have failed for so long; with `--reboot`, also a new kernel's time to pass them [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms)]
     check_timeout: Option<u64>,
-    /// Patch so many hosts first, and pause at any failure until they are back
+    /// Patch so many hosts first, try each under a few guests, and pause at any failure until they have passed [default: 1 with --reboot, or else 0]
     // Off by default: see `Checks` in crates/api/src/rollout.rs.
     #[arg(long, value_name = "N")]
     canaries: Option<usize>,
-    /// How long a canary must keep passing its checks before it returns [default: 10m]
-    #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "canaries")]
+    /// How long a canary must carry its guests, and keep passing its checks [default: 10m]
+    #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "has_canaries")]
     min_ready: Option<u64>,
     /// Hosts that install the patch at once; by default a tenth
     #[arg(long, value_name = "N")]
@@ -159,12 +187,32 @@ fn parse_reboot(text: &str) -> Result<Reboot, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "give `kexec` or `full`")
 }
 
+fn parse_fill(text: &str) -> Result<u8, &'static str> {
+    let percent = text.strip_suffix('%').unwrap_or(text).parse().ok();
+    percent
+        .filter(|percent| (1..=100).contains(percent))
+        .ok_or("give a whole percentage, from 1% to 100%")
+}
+
+fn parse_vcpu_percent(text: &str) -> Result<u32, &'static str> {
+    let ratio = text.parse::<f64>().ok().filter(|ratio| (0.01..=1000.0).contains(ratio));
+    ratio.map(|ratio| (ratio * 100.0).round() as u32).ok_or("give a number from 0.01 to 1000")
+}
+
 impl Command {
     pub async fn run(self, session: &Session) -> Result<(), Error> {
         let Session { controller, output } = session;
         match self {
             Self::Start(start) => start.run(session).await?,
-            Self::Status => output.result(&controller.rollout().await?, status),
+            Self::Status { id: None } => output.result(&controller.rollout().await?, status),
+            Self::Status { id: Some(id) } => {
+                output.result(&controller.one_rollout(id).await?, status)
+            }
+            Self::List => output.result(&controller.rollouts().await?, |all| list(all)),
+            Self::Retry { id, wait } => {
+                see_through(session, controller.retry_rollout(&RetryRollout { id }).await?, wait)
+                    .await?
+            }
             Self::Pause => output.result(&controller.pause_rollout().await?, headline),
             Self::Resume => output.result(&controller.resume_rollout().await?, headline),
             Self::Abort => output.result(&controller.abort_rollout().await?, headline),
@@ -197,20 +245,7 @@ impl Start {
             };
         }
         let started = controller.start_rollout(&rollout).await?;
-        if self.wait.no_wait {
-            output.result(&started, headline);
-            return Ok(());
-        }
-        let goes_on = "the rollout goes on; see `decant rollout status`".into();
-        let last = self.wait.on(follow(session, started.started_ms), goes_on).await?;
-        output.result(&last, status);
-        let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
-            && last.skipped.iter().all(|host| host.blocked_by.is_none());
-        match last.state {
-            State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),
-            _ if all_patched => Ok(()),
-            _ => Err(Error::Failed("not every host was patched".into())),
-        }
+        see_through(session, started, self.wait).await
     }
 
     fn policy(&self) -> Result<Policy, Error> {
@@ -243,14 +278,36 @@ impl Start {
                 kernel: self.kernel.clone(),
                 skip_patched: self.skip_patched || self.reboot.is_some() && self.kernel.is_some(),
                 timeout_ms: self.check_timeout.unwrap_or(default.timeout_ms),
-                canaries: self.canaries.unwrap_or(default.canaries),
+                canaries: self.canaries.unwrap_or(self.reboot.is_some().into()),
                 min_ready_ms: self.min_ready.unwrap_or(default.min_ready_ms),
             },
             schedule,
             max_installing: self.max_installing,
             unmovable: self.unmovable,
+            selector: self.selector.clone().unwrap_or_default(),
+            max_fill_percent: self.max_fill,
+            max_vcpu_percent: self.max_vcpu_ratio,
             host_steps: self.reboot,
         })
+    }
+}
+
+/// Follows a rollout that has just started, and fails unless it patches every host.
+async fn see_through(session: &Session, started: Rollout, wait: Wait) -> Result<(), Error> {
+    let output = &session.output;
+    if wait.no_wait {
+        output.result(&started, headline);
+        return Ok(());
+    }
+    let goes_on = "the rollout goes on; see `decant rollout status`".into();
+    let last = wait.on(follow(session, started.started_ms), goes_on).await?;
+    output.result(&last, status);
+    let all_patched = last.hosts.iter().all(|host| host.stage == Stage::Patched)
+        && last.skipped.iter().all(|host| host.blocked_by.is_none());
+    match last.state {
+        State::Paused { .. } => Err(Error::Blocked("`decant rollout resume` goes on".into())),
+        _ if all_patched => Ok(()),
+        _ => Err(Error::Failed("not every host was patched".into())),
     }
 }
 

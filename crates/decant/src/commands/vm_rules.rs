@@ -121,7 +121,7 @@ fn unusual(parameters: Parameters) -> Labels {
         .collect()
 }
 
-fn parse_selector(text: &str) -> Result<Labels, &'static str> {
+pub fn parse_selector(text: &str) -> Result<Labels, &'static str> {
     let pair = |it: &str| it.split_once('=').map(|(key, value)| (key.into(), value.into()));
     text.split(',')
         .map(pair)

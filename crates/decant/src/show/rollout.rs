@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use decant_api::rollout::{DryRun, Forecast, Member, PlannedPatch, Rollout, Stage, State, Turn};
+use decant_api::rollout::{
+    DryRun, Forecast, HostLoad, Member, PlannedPatch, Rollout, RolloutSummary, Stage, State, Turn,
+};
 use decant_fleet::export::printable;
 
 use super::{Clock, blockers, doubts, refusals, table};
@@ -38,6 +40,7 @@ pub fn headline(rollout: &Rollout) -> String {
 pub fn status(rollout: &Rollout) -> String {
     let notable = rollout.hosts.iter().filter(|host| match &host.stage {
         Stage::Waiting { blockers } => !blockers.is_empty() || host.waits_for.is_some(),
+        Stage::Patched if host.waits_for.is_some() => true,
         Stage::Patched => !(host.turn.fallbacks.is_empty() && host.turn.last_lines.is_empty()),
         _ => true,
     });
@@ -96,6 +99,45 @@ pub fn stage(host: &Member) -> String {
     }
 }
 
+pub fn list(rollouts: &[RolloutSummary]) -> String {
+    let (clock, or_dash) =
+        (Clock::in_zone(None), |text: Option<String>| text.unwrap_or("-".into()));
+    let row = |rollout: &RolloutSummary| {
+        [
+            rollout.id.to_string(),
+            decant_api::word(&rollout.state),
+            clock.minute(rollout.started_ms),
+            or_dash(rollout.ended_ms.map(|ms| clock.minute(ms))),
+            rollout.patched.to_string(),
+            rollout.failed.to_string(),
+            rollout.left.to_string(),
+            or_dash(rollout.kernel.clone()),
+            super::labels(&rollout.selector),
+            or_dash(rollout.retry_of.map(|id| id.to_string())),
+        ]
+    };
+    table(
+        [
+            "ID", "STATE", "STARTED", "ENDED", "PATCHED", "FAILED", "LEFT", "KERNEL", "SELECTOR",
+            "RETRY-OF",
+        ],
+        rollouts.iter().map(row),
+    )
+}
+
+/// The fullest host of a forecast, and the one with most vCPUs for its processors.
+fn loads(Forecast { fullest, busiest, .. }: &Forecast) -> String {
+    let fullest = fullest.iter().map(|HostLoad { host, vms, used_mib, capacity_mib, .. }| {
+        let percent = (used_mib * 100).div_ceil((*capacity_mib).max(1));
+        format!("\nThe fullest host would be {host}, with {percent}% of its memory in use, by {vms} of the VMs.")
+    });
+    let busiest = busiest.iter().map(|HostLoad { host, vcpus, processors, .. }| {
+        let ratio = f64::from(*vcpus) / f64::from(*processors);
+        format!(" The most vCPUs for each processor would be {ratio:.2}, on {host}.")
+    });
+    fullest.chain(busiest).collect()
+}
+
 pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
     let time = |ms| units::time(Duration::from_millis(ms));
     let mut sent_to = BTreeMap::<_, Vec<_>>::new();
@@ -109,13 +151,14 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         [host.clone(), time(*drained_ms), time(*back_ms), moves.len().to_string(), destinations]
     };
     format!(
-        "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.\n\
+        "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.{}\n\
          This assumes {} links, {} to patch, and that each VM's memory crosses once.{}{}{}{}",
         table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.patches.iter().map(row)),
         time(forecast.duration_ms),
         forecast.patches.len(),
         forecast.moves.len(),
         forecast.peak_unavailable,
+        loads(forecast),
         units::rate(request.link_rate),
         time(request.patch_ms),
         super::untried(forecast.moves.len()),

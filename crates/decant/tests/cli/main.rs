@@ -1,5 +1,6 @@
 //! The real binary, used as an operator would, rightly and wrongly. It needs root.
 
+mod history;
 mod mishaps;
 mod mistakes;
 mod revocation;

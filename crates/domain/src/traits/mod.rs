@@ -15,6 +15,7 @@ use decant_api::agent::Definitions;
 use decant_api::traits::{DomainNeeds, FreeDisk, Names, TraitKind, Traits};
 use decant_libvirt::capabilities::{Emulator, GuestCpu};
 use decant_libvirt::disks::Disk;
+use decant_libvirt::processors::parse_set;
 use decant_libvirt::{Connection, Domain, DomainXml};
 
 use self::storage::{Gauge, LocalDisk};
@@ -51,6 +52,8 @@ pub struct Demands {
     /// Whether all its RAM comes from the pool of huge pages.
     pub has_huge_pages: bool,
     cpu: Option<GuestCpu>,
+    vcpus: u16,
+    pinned_processors: BTreeSet<usize>,
     emulator: String,
     machine_type: String,
     network_devices: BTreeSet<String>,
@@ -64,6 +67,8 @@ impl Demands {
         Self {
             has_huge_pages: xml.has_only_huge_pages(),
             cpu: xml.guest_cpu(),
+            vcpus: xml.online_vcpus(),
+            pinned_processors: xml.pinned_processors(),
             emulator: xml.emulator().unwrap_or_default(),
             machine_type: xml.machine().unwrap_or_default().into(),
             network_devices: devices.map(String::from).collect(),
@@ -150,7 +155,16 @@ impl FactFinder {
         }
         let capabilities = &mut self.capabilities;
         let (mut needs, mut copied) = (DomainNeeds::default(), Vec::new());
+        let domains = Vec::from_iter(domains);
+        let mut pins = BTreeMap::<usize, usize>::new();
+        for &processor in domains.iter().flat_map(|(_, demands)| &demands.pinned_processors) {
+            *pins.entry(processor).or_default() += 1;
+        }
         for (vm, demands) in domains {
+            needs.vcpus.insert(vm.into(), demands.vcpus);
+            // Domains that share a processor here may do so anywhere.
+            let own = demands.pinned_processors.iter().filter(|processor| pins[processor] == 1);
+            needs.add(vm, TraitKind::Processor, &Names::new(own.map(usize::to_string).collect()));
             if capabilities.apply_to(demands) {
                 let cpu = demands.cpu.as_ref().and_then(|it| capabilities.features_of(libvirt, it));
                 needs.add(vm, TraitKind::CpuFeature, &cpu.unwrap_or_default());
@@ -165,7 +179,9 @@ impl FactFinder {
         let (free_disk, disks) = measured.unwrap_or_default();
         needs.disks = disks;
         for vm in moving {
-            if self.last_needs.traits.iter().any(|it| it.vms.contains(vm)) {
+            if self.last_needs.vcpus.contains_key(vm)
+                || self.last_needs.traits.iter().any(|it| it.vms.contains(vm))
+            {
                 needs.copy_from(&self.last_needs, vm);
             } else if let Some(cpu) = &capabilities.cpu {
                 // An arrival may be ordered on before the next scan. Until then, assume the worst.
@@ -208,7 +224,15 @@ fn traits_of_host(settings: &Libvirt, capabilities: &Capabilities) -> Traits {
     ];
     let machine_types =
         capabilities.emulator.iter().map(|it| (TraitKind::MachineType, it.machine_types.clone()));
-    let sets = networks::of_host().into_iter().flatten().chain(directories).chain(machine_types);
+    let online = fs::read_to_string("/sys/devices/system/cpu/online").ok();
+    let processors = online
+        .map(|set| (TraitKind::Processor, parse_set(&set).iter().map(usize::to_string).collect()));
+    let sets = networks::of_host()
+        .into_iter()
+        .flatten()
+        .chain(directories)
+        .chain(machine_types)
+        .chain(processors);
     let cpu = capabilities.cpu.clone().map(|features| (TraitKind::CpuFeature, features));
     Traits(sets.map(|(kind, names)| (kind, names.into())).chain(cpu).collect())
 }

@@ -10,6 +10,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use rustc_hash::FxHashMap;
 
 use super::capacity::{CapacityTable, Fit, VmToPlace};
+use super::ceilings::CEILING_PERCENTS;
 use super::generations::Reach;
 use super::snapshot::{Limits, Patch};
 use super::suitability::Strictness;
@@ -17,6 +18,8 @@ use super::suitability::Strictness;
 /// What it may take to empty a host. Every host is tried at one cost before any at the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Cost {
+    /// The host's VMs all go to one empty patched host that is as big, so no host is fuller than before.
+    Swap,
     /// The host's VMs go to patched hosts, and stay there.
     OneMove,
     /// Some of the VMs go to unpatched hosts, and must move again.
@@ -38,11 +41,16 @@ const TRIES_WHEN_STALLED: usize = 64;
 /// A try with chains of evictions takes so many times as long.
 const CHAIN_EFFORT: usize = 8;
 
+/// Ceilings are raised until one host in so many is out, as many as a tenth of spare memory allows.
+const HOSTS_PER_LEAST_OUT: usize = 10;
+
 /// The hosts that are out, as a plan adds to them.
 #[derive(Debug)]
 struct Admission<'a> {
     limits: Limits,
     reaches: FxHashMap<usize, Reach>,
+    /// The classes that have a ceiling just now. No VM is evicted for the sake of one.
+    has_ceiling: Vec<bool>,
     /// The hosts that may be taken out.
     ready: Vec<usize>,
     admitted: Vec<usize>,
@@ -79,12 +87,19 @@ impl<'a> Admission<'a> {
         let may_borrow =
             || !withheld.is_empty() && !self.generations_out.contains(&table.generation(class));
         let borrowed = match cost {
+            Cost::Evictions | Cost::Chains | Cost::Borrowing
+                if self.has_ceiling.get(class) == Some(&true) =>
+            {
+                return 0;
+            }
             Cost::Borrowing if may_borrow() => &withheld[..],
             Cost::Borrowing => return 0,
             _ => &[],
         };
         let classes = own.iter().chain(borrowed).map(|&class| &table.classes[class]);
-        let allowed = classes.filter(|it| cost != Cost::OneMove || it.example.patch != Patch::Due);
+        let allowed = classes.filter(|it| {
+            !matches!(cost, Cost::Swap | Cost::OneMove) || it.example.patch != Patch::Due
+        });
         allowed.map(|class| class.free_mib).sum()
     }
 }
@@ -100,6 +115,7 @@ impl<'a> CapacityTable<'a> {
         let mut admission = Admission {
             limits,
             reaches: self.reaches(),
+            has_ceiling: Vec::new(),
             ready: (0..hosts.len()).filter(is_ready).collect(),
             admitted: Vec::new(),
             out: 0,
@@ -109,7 +125,7 @@ impl<'a> CapacityTable<'a> {
         for host in (0..hosts.len()).filter(|&host| hosts[host].patch == Patch::Out) {
             admission.note_out(self, host);
         }
-        self.leaving_headroom(|table| table.admit_at_any_cost(&mut admission));
+        self.leaving_headroom(|table| table.admit_at_any_ceiling(&mut admission));
         // Headroom slows a rollout, and never stops it.
         if admission.out == 0 && limits.headroom_mib > 0 {
             admission.limits.max_unavailable = 1;
@@ -118,14 +134,41 @@ impl<'a> CapacityTable<'a> {
         admission.admitted
     }
 
+    /// Takes out all the hosts that the lowest ceilings allow, and raises those only while too few are out.
+    fn admit_at_any_ceiling(&mut self, admission: &mut Admission<'a>) {
+        let Limits { max_unavailable, wanted_out, .. } = admission.limits;
+        let least_out = wanted_out.unwrap_or(self.snapshot.hosts.len() / HOSTS_PER_LEAST_OUT);
+        let least_out = least_out.clamp(1, max_unavailable);
+        for percent in CEILING_PERCENTS {
+            if admission.out >= admission.limits.max_unavailable || admission.ready.is_empty() {
+                return;
+            }
+            let Some(ceilings) = self.ceilings(percent) else { break };
+            if percent == CEILING_PERCENTS[0] {
+                self.admit_at(admission, &[Cost::Swap]);
+            }
+            admission.has_ceiling.clone_from(&ceilings.of_class);
+            self.under(ceilings, |table| table.admit_at_any_cost(admission));
+            admission.has_ceiling.clear();
+            admission.limits.max_unavailable = least_out;
+        }
+        self.admit_at_any_cost(admission);
+    }
+
     fn admit_at_any_cost(&mut self, admission: &mut Admission<'a>) {
         use Cost::*;
+        self.admit_at(admission, &[OneMove, TwoMoves, Evictions, Chains, Borrowing]);
+    }
+
+    fn admit_at(&mut self, admission: &mut Admission<'a>, costs: &[Cost]) {
         let snapshot = self.snapshot;
-        for cost in [OneMove, TwoMoves, Evictions, Chains, Borrowing] {
+        for &cost in costs {
             let by_merit = |host: usize| match cost {
                 // Hosts with the biggest VMs first: those fit only on hosts that are empty from
                 // patching.
-                OneMove => -i128::from(snapshot.hosts[host].occupancy.biggest_mib),
+                Cost::Swap | Cost::OneMove => {
+                    -i128::from(snapshot.hosts[host].occupancy.biggest_mib)
+                }
                 // Hosts with small VMs first: those fit in the gaps of other hosts.
                 _ => snapshot.hosts[host].occupancy.bulk,
             };
@@ -202,7 +245,13 @@ impl<'a> CapacityTable<'a> {
         let waiting = self.waiting(host);
         let placed = self.withholding(reach.map_or(&[], |it| &it.withheld), |table| {
             let partner = waiting.first().and_then(|&biggest| table.partner_for(biggest));
+            let hosts = &table.snapshot.hosts;
+            let twin = partner.filter(|&partner| {
+                hosts[partner].capacity_mib >= hosts[host].capacity_mib
+                    && table.capacity(partner).free_mib == hosts[partner].capacity_mib as i64
+            });
             table.all_or_none(&waiting, |table, subject| match cost {
+                Cost::Swap => twin.is_some_and(|twin| table.reserve_if_it_fits(subject, twin)),
                 Cost::OneMove => {
                     partner.is_some_and(|partner| table.reserve_if_it_fits(subject, partner))
                         || table.place_tightest(subject, |patch| patch != Patch::Due)

@@ -21,12 +21,20 @@ pub(super) struct VmToPlace<'a> {
     /// The operator has named the destination too. It may then be in another pool, and it measures
     /// for itself whether the disks fit, which the planner only estimates.
     pub is_destination_named: bool,
+    /// The VM is to be one of a canary's few.
+    pub is_for_canary: bool,
 }
 
 impl<'a> VmToPlace<'a> {
     /// A VM that the planner moves of its own accord.
     pub fn on(source: usize, vm: &'a Vm) -> Self {
-        Self { vm, source: Some(source), is_requested: false, is_destination_named: false }
+        Self {
+            vm,
+            source: Some(source),
+            is_requested: false,
+            is_destination_named: false,
+            is_for_canary: false,
+        }
     }
 
     pub fn source(&self) -> usize {
@@ -62,8 +70,8 @@ pub(super) struct HostCapacity<'a> {
     /// Memory of VMs that are arriving, or have reservations here.
     pub inbound_mib: i64,
     pub reserved_in: Vec<&'a Vm>,
-    /// The sources' copies of the VMs whose disks are being copied here.
-    pub copying_in: Vec<&'a Vm>,
+    /// The sources' copies of the VMs that are on their way here.
+    pub moving_in: Vec<&'a Vm>,
     /// The index of the host's class.
     pub class: usize,
     /// The number of the host's rack.
@@ -127,6 +135,8 @@ pub(super) struct CapacityTable<'a> {
     pub classes: Vec<Class<'a>>,
     /// The classes whose room is kept for VMs of other CPU generations, while one host's are placed.
     pub withheld: Vec<usize>,
+    /// While a rollout spreads its VMs: the most vCPUs for every hundred processors, in each class.
+    pub vcpu_ceilings: Vec<Option<u32>>,
     /// How many racks there are.
     pub racks: usize,
     /// What a host lacks of a VM's CPU features, by the addresses of the two sets.
@@ -154,6 +164,7 @@ impl<'a> CapacityTable<'a> {
             transfers: Vec::new(),
             classes,
             withheld,
+            vcpu_ceilings: Vec::new(),
             racks,
             missing_features,
             reservations,
@@ -164,9 +175,7 @@ impl<'a> CapacityTable<'a> {
         for transfer in &snapshot.transfers {
             let Some(route) = this.route_of(transfer) else { continue };
             this.transfers.push((route, transfer));
-            if !route.vm.disks.is_empty() {
-                this.hosts[route.destination].copying_in.push(route.vm);
-            }
+            this.hosts[route.destination].moving_in.push(route.vm);
         }
         this
     }

@@ -8,7 +8,9 @@
 
 mod admit;
 mod blockers;
+mod canaries;
 mod capacity;
+mod ceilings;
 mod generations;
 mod headroom;
 mod lost_destination;
@@ -40,7 +42,7 @@ pub use rates::{PathRates, Reading, rates_differ};
 pub use rebalance::{Goal, MoveQueue, Origins, rebalance};
 pub use snapshot::{
     Compatibility, Engines, FailedMoves, Host, Limits, NovaHost, Patch, Refusals, Service,
-    Snapshot, Transfer, fall_back,
+    Snapshot, Transfer, Trust, fall_back,
 };
 use suitability::{Strictness, Unsuitable};
 
@@ -91,10 +93,21 @@ pub struct Plan {
 
 /// Plans every drain, and then takes as many more hosts out as a rollout may.
 pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
+    let lowered = snapshot.limits.max_fill_percent.map(|percent| {
+        let mut snapshot = snapshot.clone();
+        for host in &mut snapshot.hosts {
+            host.capacity_mib = host.capacity_mib * u64::from(percent) / 100;
+        }
+        snapshot
+    });
+    let snapshot = lowered.as_ref().unwrap_or(snapshot);
     let mut table = CapacityTable::new(snapshot);
     let draining = table.reserve_drains(earlier);
     let (redirects, on_hold) = table.redirects(&draining);
     let blocked = table.blocked(&draining);
+    if snapshot.limits.loads_canaries {
+        table.load_canaries();
+    }
     let admitted = table.admit(snapshot.limits);
     let held_back = table.held_back(&admitted);
     let (starts, reservations) = table.schedule(&on_hold);
@@ -121,6 +134,7 @@ pub fn consolidate(
     emptied.retain(|&host| snapshot.hosts[host].patch == Patch::Out);
     let limits = Limits {
         max_unavailable: max_hosts,
+        wanted_out: Some(max_hosts),
         max_unavailable_per_rack: usize::MAX,
         ..Limits::default()
     };
@@ -155,8 +169,13 @@ pub fn choose<'a>(
         |it: &&Reservation| is_out(it.purpose) && (Some(it.source), it.vm) != (source, vm.key);
     table.keep(Vec::from_iter(earlier.iter().filter(is_booked)));
     let source = source.and_then(|key| table.find(key));
-    let subject =
-        VmToPlace { vm, source, is_requested: true, is_destination_named: wanted.is_some() };
+    let subject = VmToPlace {
+        vm,
+        source,
+        is_requested: true,
+        is_destination_named: wanted.is_some(),
+        is_for_canary: false,
+    };
     // In a rollout a new VM fills a gap, so that the spare memory stays in one piece.
     let fills_gap = source.is_none() && snapshot.hosts.iter().any(|it| it.patch != Patch::Done);
     let best = |strictness| match fills_gap {

@@ -62,6 +62,8 @@ pub struct Vm {
     pub needs: [Option<Names>; TraitKind::ALL.len()],
     /// The space that the copies of its disks need.
     pub disks: Vec<NeededDisk>,
+    /// The VM's vCPUs, or 0 if its host has not said.
+    pub vcpus: u16,
     /// Whether Nova would be asked for the VM's move.
     pub is_novas: bool,
     /// Why the VM is refused, if its description does not say.
@@ -92,6 +94,7 @@ impl Vm {
             mobility: if is_pinned { Mobility::Pinned } else { mobility },
             needs: Default::default(),
             disks: Vec::new(),
+            vcpus: 0,
             is_novas: false,
             refusal: None,
             vmm: spec.vmm.clone(),
@@ -114,6 +117,11 @@ impl Vm {
 
     pub(super) fn cpu(&self) -> Option<&Names> {
         self.needs[TraitKind::CpuFeature as usize].as_ref()
+    }
+
+    /// The processors that the VM has to itself. Nova chooses others for its servers as they move.
+    pub(super) fn pinned_processors(&self) -> Option<&Names> {
+        self.needs[TraitKind::Processor as usize].as_ref().filter(|_| !self.is_novas)
     }
 
     /// Whether the two have one name or one anti-affinity group, and so cannot share a host.
@@ -141,6 +149,8 @@ pub struct Occupancy {
     group_keys: Vec<Key>,
     has_stuck: bool,
     pub(super) used_mib: i64,
+    /// The sum of the VMs' vCPUs.
+    pub vcpus: u32,
     pub(super) biggest_mib: i64,
     /// The sum of the squares of the VMs' sizes, which is low if they are easy to pack.
     pub(super) bulk: i128,
@@ -159,6 +169,7 @@ impl Occupancy {
             this.group_keys.extend(vm.group_key);
             this.has_stuck |= vm.mobility.is_stuck();
             this.used_mib += vm.mib();
+            this.vcpus += u32::from(vm.vcpus);
             this.biggest_mib = this.biggest_mib.max(vm.mib());
             this.bulk += i128::from(vm.mib()).pow(2);
             if !this.cpus.iter().any(|it| address(it.as_ref()) == address(vm.cpu())) {

@@ -8,7 +8,7 @@ use super::MOVES_OUT;
 use super::capacity::{Assignment, CapacityTable, Fit, VmToPlace};
 use super::snapshot::Patch;
 use super::suitability::Strictness;
-use super::timing::overload;
+use super::timing::{SHORTLIST, overload};
 
 /// Whether a reserved move waits for its source's probes, since they may find it a better path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +39,12 @@ impl<'a> CapacityTable<'a> {
         }
         smallest_first.sort_by_key(|it| (self.is_hot(it.vm, source), it.vm.mib()));
         for probe in smallest_first.into_iter().take(MOVES_OUT.saturating_sub(probed.len())) {
-            let untried = self
-                .candidates(probe, probe.vm.mib(), Fit::Roomiest, Strictness::KnownGood)
+            let candidates =
+                || self.candidates(probe, probe.vm.mib(), Fit::Roomiest, Strictness::KnownGood);
+            let least_crowding =
+                candidates().take(SHORTLIST).map(|host| self.crowding(probe.vm, host)).min();
+            let untried = candidates()
+                .filter(|&host| Some(self.crowding(probe.vm, host)) <= least_crowding)
                 .filter(|&host| !self.path(source, host).is_tried && !probed.contains(&host))
                 .find(|&host| !self.crowds_out(probe, biggest, host));
             let Some(host) = untried else { break };

@@ -51,6 +51,16 @@ pub struct Limits {
     pub links_per_uplink: Option<usize>,
     /// Memory to leave free for new VMs.
     pub headroom_mib: u64,
+    /// No host gets a VM that fills more of its memory than this.
+    pub max_fill_percent: Option<u8>,
+    /// No host gets a VM that gives it more vCPUs than this for every hundred processors.
+    pub max_vcpu_percent: Option<u32>,
+    /// How many hosts the operator wants out at once, if they have said.
+    pub wanted_out: Option<usize>,
+    /// Whether a canary that has no VM may be sent some.
+    pub loads_canaries: bool,
+    /// How many more hosts that are [`Trust::Untried`] may get their first VMs.
+    pub max_untried: usize,
 }
 
 impl<'a> Snapshot<'a> {
@@ -86,6 +96,8 @@ pub struct Host<'a> {
     pub service: Service,
     /// Where the host stands in a rollout.
     pub patch: Patch,
+    /// How far the host's patch is trusted with VMs.
+    pub trust: Trust,
     /// Why the host cannot be emptied just now, whatever its VMs are doing.
     pub hindrance: Option<&'a str>,
     /// The host may be taken out only once its patch has been installed.
@@ -130,7 +142,12 @@ pub(super) struct Load {
 
 impl<'a> Host<'a> {
     pub(super) fn is_open(&self) -> bool {
-        self.reachable && self.service == Service::Open
+        self.reachable && self.service == Service::Open && self.trust != Trust::Canary
+    }
+
+    /// How many processors the host has, if its agent says.
+    pub(super) fn processors(&self) -> Option<u32> {
+        Some(self.traits(TraitKind::Processor)?.len() as u32).filter(|&count| count > 0)
     }
 
     /// The host's free memory, ignoring reservations.
@@ -229,6 +246,17 @@ pub enum Patch {
     Due,
     /// The host is out of service, being drained or patched.
     Out,
+}
+
+/// How far a host's patch is trusted with VMs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// The host may have any VM.
+    Full,
+    /// The host has had no VM since its patch. Only so many such hosts get their first at a time.
+    Untried,
+    /// The host is being judged, and gets only a few small VMs.
+    Canary,
 }
 
 /// A move under way, as its source reports it. Rates are in bytes a second.

@@ -3,8 +3,6 @@
 //! A source's agent shares its link among the moves that it has been given, so the planner need only
 //! keep every path supplied. The rest stay unstarted, where changing their destination is free.
 
-use std::cmp::Reverse;
-
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::MOVES_OUT;
@@ -12,7 +10,7 @@ use super::capacity::{Assignment, CapacityTable};
 use super::occupancy::Vm;
 use super::probes::Wait;
 use super::rates::PathEstimate;
-use super::snapshot::Host;
+use super::snapshot::{Host, Patch, Trust};
 use super::uplinks::{Crossing, Uplinks};
 
 /// The most moves that leave one host at once, when fewer would leave its link idle.
@@ -64,6 +62,8 @@ impl<'a> CapacityTable<'a> {
         let has_spare_link: FxHashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
+        let mut tried = FxHashSet::default();
+
         let mut queue = self.in_starting_order();
         queue.retain(|(assignment, path, wait)| {
             let &Assignment { vm, source, destination, .. } = assignment;
@@ -80,16 +80,21 @@ impl<'a> CapacityTable<'a> {
                 leaving[source].saturating_sub(outflow.on_slow_paths) < usual
                     || on_path == 0 && (path.is_measured || has_spare_link.contains(&source))
             };
+            let is_trial = self.is_trial(assignment);
+            let may_try =
+                tried.len() < self.snapshot.limits.max_untried || tried.contains(&destination);
             // More may arrive than leave, since a VM still counts as arriving while its huge pages
             // are restored.
             let can_start = is_wanted
                 && (*wait == Wait::No || runs_dry)
                 && !is_on_hold(assignment)
+                && (may_try || !is_trial)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < usual.saturating_mul(2)
                 && uplinks.as_ref().is_none_or(|it| it.have_room_for(self.crossing(assignment)));
             if can_start {
                 uplinks.iter_mut().for_each(|it| it.add(self.crossing(assignment)));
+                tried.extend(is_trial.then_some(destination));
                 leaving[source] += 1;
                 arriving[destination] += 1;
                 *outflow.on_path.entry(destination).or_default() += 1;
@@ -101,8 +106,16 @@ impl<'a> CapacityTable<'a> {
         queue.into_iter().map(|(assignment, ..)| assignment).collect()
     }
 
+    /// Whether a rollout's move would bring a patched host its first VM.
+    fn is_trial(&self, assignment: &Assignment) -> bool {
+        let hosts = &self.snapshot.hosts;
+        hosts[assignment.destination].trust == Trust::Untried
+            && hosts[assignment.purpose].patch != Patch::Done
+    }
+
     /// The slowest paths first, since they need the most time; then the biggest VMs. Those that go
-    /// only to keep the link busy come last, and the smallest of them first.
+    /// only to keep the link busy come last, and the smallest of them first. A host's trial begins
+    /// with the smallest too, so that a guest runs there soon.
     fn in_starting_order(&self) -> Vec<(Assignment<'a>, PathEstimate, Wait)> {
         let awaits_probes = self.awaits_probes();
         // Room goes to the oldest reservation first, so no two moves can wait for each other.
@@ -114,9 +127,10 @@ impl<'a> CapacityTable<'a> {
         let all =
             connected.map(|it| (*it, self.path(it.source, it.destination), awaits_probes(it)));
         let mut queue = Vec::from_iter(all.filter(|(.., wait)| *wait != Wait::Yes));
-        queue.sort_by_cached_key(|(Assignment { vm, .. }, path, wait)| {
+        queue.sort_by_cached_key(|(assignment @ Assignment { vm, .. }, path, wait)| {
             let as_filler = (*wait == Wait::WhileSupplied).then(|| vm.mib());
-            (as_filler, (path.rate / path.best).min(1.0).to_bits(), Reverse(vm.mib()))
+            let size = if self.is_trial(assignment) { vm.mib() } else { -vm.mib() };
+            (as_filler, (path.rate / path.best).min(1.0).to_bits(), size)
         });
         queue
     }

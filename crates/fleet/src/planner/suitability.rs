@@ -4,7 +4,7 @@ use decant_api::traits::TraitKind;
 
 use super::capacity::{CapacityTable, Class, Fit, VmToPlace};
 use super::occupancy::Vm;
-use super::snapshot::{Compatibility, Host, NovaHost, Service};
+use super::snapshot::{Compatibility, Host, NovaHost, Service, Trust};
 
 /// Whether to consider hosts that have failed this VM before, whose stream features differ from
 /// its source's and are untried, or whose QEMU is older than its source's.
@@ -21,6 +21,14 @@ pub(super) enum Unsuitable<'a> {
     Unreachable,
     #[error("is cordoned (`decant host uncordon` opens it)")]
     Cordoned,
+    #[error("is a canary, and gets only a few VMs while it is judged")]
+    Canary,
+    #[error("has `{0}` pinned to processor {1} already")]
+    PinnedProcessor(&'a str, &'a str),
+    #[error(
+        "would have {vcpus} vCPUs on {processors} processors, which is over `--max-vcpu-ratio`"
+    )]
+    TooManyVcpus { vcpus: u32, processors: u32 },
     #[error("has a shutdown scheduled (`shutdown -c` there cancels it)")]
     GoingDown,
     #[error("is a cloud's, which would not know of the VM: {0}")]
@@ -109,6 +117,10 @@ impl<'a> CapacityTable<'a> {
             return Err(Unsuitable::Unreachable);
         } else if host.service != Service::Open {
             return Err(Unsuitable::Cordoned);
+        } else if host.trust == Trust::Canary
+            && !(subject.is_for_canary || subject.is_destination_named)
+        {
+            return Err(Unsuitable::Canary);
         } else if host.report.is_shutdown_scheduled {
             return Err(Unsuitable::GoingDown);
         } else if let Some(cloud) = host.report.cloud.as_ref().filter(|_| !vm.is_novas) {
@@ -129,11 +141,15 @@ impl<'a> CapacityTable<'a> {
             None => {}
         }
         self.check_class(subject, host, strictness)?;
-        let mut kinds = TraitKind::ALL.into_iter().filter(|&it| it != TraitKind::CpuFeature);
+        let is_checked_apart =
+            |kind: &TraitKind| matches!(kind, TraitKind::CpuFeature | TraitKind::Processor);
+        let mut kinds = TraitKind::ALL.into_iter().filter(|kind| !is_checked_apart(kind));
         kinds.try_for_each(|kind| self.check_traits(kind, vm, host))?;
         self.check_memory_pool(subject, to)?;
         if !subject.is_destination_named {
             self.check_disks(vm, to)?;
+            self.check_pins(vm, to)?;
+            self.check_vcpus(vm, to)?;
         }
         if let Some(source) = subject.source {
             self.check_pair(vm, &self.snapshot.hosts[source], host, strictness)?;
@@ -202,6 +218,50 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
+    /// Checks that the processors which a VM has to itself exist, and are no other VM's.
+    fn check_pins(&self, vm: &'a Vm, to: usize) -> Result<(), Unsuitable<'a>> {
+        let (Some(pins), host) = (vm.pinned_processors(), &self.snapshot.hosts[to]) else {
+            return Ok(());
+        };
+        self.check_traits(TraitKind::Processor, vm, host)?;
+        let staying =
+            host.vms().iter().filter(|other| !(self.is_sequence && self.is_reserved(other)));
+        let inbound = self.capacity(to).moving_in.iter().chain(&self.capacity(to).reserved_in);
+        let clash = |other: &'a Vm| {
+            let processor = pins.intersection(other.pinned_processors()?).next()?;
+            Some(Unsuitable::PinnedProcessor(&other.name, processor))
+        };
+        staying.chain(inbound.copied()).find_map(clash).map_or(Ok(()), Err)
+    }
+
+    fn check_vcpus(&self, vm: &Vm, to: usize) -> Result<(), Unsuitable<'a>> {
+        let ceiling = self.vcpu_ceilings.get(self.capacity(to).class).copied().flatten();
+        let Some(percent) = ceiling.into_iter().chain(self.snapshot.limits.max_vcpu_percent).min()
+        else {
+            return Ok(());
+        };
+        match self.vcpus_with(vm, to) {
+            Some((vcpus, processors))
+                if u64::from(vcpus) * 100 > u64::from(processors) * u64::from(percent) =>
+            {
+                Err(Unsuitable::TooManyVcpus { vcpus, processors })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The vCPUs that a host would have with `vm`, and its processors. `None` unless both are known.
+    pub(super) fn vcpus_with(&self, vm: &Vm, to: usize) -> Option<(u32, u32)> {
+        let (host, capacity) = (&self.snapshot.hosts[to], self.capacity(to));
+        let processors = host.processors().filter(|_| vm.vcpus > 0)?;
+        // A host tells an arrival's vCPUs only once it has scanned that.
+        let is_untold =
+            |other: &&&Vm| host.occupancy.find(other.key).is_none_or(|copy| copy.vcpus == 0);
+        let inbound = capacity.moving_in.iter().filter(is_untold).chain(&capacity.reserved_in);
+        let more: u32 = inbound.chain([&vm]).map(|other| u32::from(other.vcpus)).sum();
+        Some((host.occupancy.vcpus + more, processors))
+    }
+
     /// Checks that a VM's disks fit beside those that are reserved or on their way. One on its way
     /// counts in full, though part of it is written, so a VM may have to wait until that has arrived.
     fn check_disks(&self, vm: &'a Vm, to: usize) -> Result<(), Unsuitable<'a>> {
@@ -214,7 +274,7 @@ impl<'a> CapacityTable<'a> {
                 vm.disks.iter().filter(|it| space.holds(&it.directory)).map(|it| it.mib).sum()
             };
             let inbound =
-                self.capacity(to).copying_in.iter().chain(&self.capacity(to).reserved_in).copied();
+                self.capacity(to).moving_in.iter().chain(&self.capacity(to).reserved_in).copied();
             let free_mib = space.free_mib.saturating_sub(inbound.map(needed).sum());
             if free_mib < needed(vm) {
                 return Err(Unsuitable::NoDisk { directory, free_mib, mib: needed(vm) });

@@ -69,6 +69,7 @@ impl HostCapacity {
             reachable: true,
             service: machine.service,
             patch: Patch::Done,
+            trust: Trust::Full,
             rack: None,
             labels: &labels,
             capacity_mib: machine.capacity_mib,

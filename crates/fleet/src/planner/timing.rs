@@ -13,11 +13,13 @@ use super::snapshot::{Host, Load, Transfer};
 use super::suitability::Strictness;
 
 /// How many hosts are compared for one VM.
-const SHORTLIST: usize = 24;
+pub(super) const SHORTLIST: usize = 24;
 /// Where capacity is tight, each choice is checked by packing all the VMs that follow it. That is
 /// quadratic, so more VMs than this are packed by size alone.
 const MAX_LOOKAHEAD_VMS: usize = 48;
 const LOOKAHEAD_BUDGET: usize = 16;
+/// A host with more vCPUs than this for each processor is a last resort. It is Nova's default too.
+const CROWDED_VCPU_RATIO: u32 = 4;
 /// How many seconds of a drain one second of [`overload`] is worth.
 const OVERLOAD_WEIGHT: f64 = 4.0;
 /// The least share of the drain's cost that a redirect must save.
@@ -66,6 +68,12 @@ impl<'a> CapacityTable<'a> {
     /// Whether a VM dirties so much that even a moderately slow path would hurt it.
     pub(super) fn is_hot(&self, vm: &Vm, source: usize) -> bool {
         self.load(vm, source).dirty_rate as f64 > self.path(source, source).best / 8.0
+    }
+
+    /// How many times over a host would be crowded with vCPUs, if it had `vm` too.
+    pub(super) fn crowding(&self, vm: &Vm, host: usize) -> u32 {
+        let crowding = |(vcpus, processors)| (vcpus - 1) / (processors * CROWDED_VCPU_RATIO);
+        self.vcpus_with(vm, host).map_or(0, crowding)
     }
 
     /// Reserves for each of these VMs the host where it will arrive soonest, or reserves nothing.
@@ -118,6 +126,7 @@ impl<'a> CapacityTable<'a> {
             (
                 was_redirected_from,
                 patch,
+                self.crowding(vm, host),
                 overload(load, path.rate).to_bits(),
                 Reverse(measured_rate.to_bits()),
                 done_s.to_bits(),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
-use decant_api::rollout::{DryRun, Forecast, PlannedMove, PlannedPatch, Stage};
+use decant_api::rollout::{DryRun, Forecast, HostLoad, PlannedMove, PlannedPatch, Stage};
 
 use super::{FleetSimulator, Work};
 use crate::planner::{MOVES_OUT, Refusals};
@@ -91,6 +91,7 @@ fn play(
             match order {
                 Order::Move(outgoing) => {
                     let Attempt { vm, source, destination, .. } = outgoing.attempt;
+                    note_load(&mut forecast, simulator.load_of(&destination));
                     forecast.moves.push(PlannedMove {
                         at_ms: now_ms,
                         vm: vm.name,
@@ -110,11 +111,25 @@ fn play(
         }
         let out = simulator.fleet.hosts_out();
         forecast.peak_unavailable = forecast.peak_unavailable.max(out);
-        if out == 0 && !simulator.is_moving() && !simulator.fleet.needs_step() {
+        let is_judging = simulator.fleet.canaries_on_trial() > 0;
+        if out == 0 && !is_judging && !simulator.is_moving() && !simulator.fleet.needs_step() {
             forecast.blocked = simulator.fleet.rollout()?.hosts;
             forecast.blocked.retain(|member| member.stage != Stage::Patched);
             return Ok(forecast);
         }
     }
     Err(Error::Invalid("the dry run takes too long; name fewer hosts".into()))
+}
+
+/// Keeps a load if it is the highest so far, of memory or of vCPUs.
+fn note_load(forecast: &mut Forecast, load: HostLoad) {
+    let fill = |load: &HostLoad| load.used_mib as f64 / load.capacity_mib as f64;
+    let crowding = |load: &HostLoad| f64::from(load.vcpus) / f64::from(load.processors);
+    let is_counted = load.vcpus > 0 && load.processors > 0;
+    if is_counted && forecast.busiest.as_ref().is_none_or(|most| crowding(&load) > crowding(most)) {
+        forecast.busiest = Some(load.clone());
+    }
+    if forecast.fullest.as_ref().is_none_or(|most| fill(&load) > fill(most)) {
+        forecast.fullest = Some(load);
+    }
 }

@@ -7,6 +7,8 @@ mod agent;
 #[cfg(test)]
 mod drain_tests;
 mod forecast;
+#[cfg(test)]
+mod history_tests;
 mod hosts;
 mod links;
 #[cfg(test)]
@@ -20,6 +22,8 @@ mod shutdown_tests;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
+mod trial_tests;
+#[cfg(test)]
 mod unattended_tests;
 
 use std::collections::BTreeSet;
@@ -27,6 +31,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{MemoryStats, Report};
 use decant_api::controller::StartVm;
+use decant_api::rollout::HostLoad;
 use decant_api::traits::{DomainNeeds, TraitKind};
 use decant_api::{Migration, Phase, Vm, VmSpec, VmState};
 use rand::{SeedableRng, rngs::StdRng};
@@ -296,6 +301,26 @@ impl<'a> FleetSimulator<'a> {
     /// The same of one host.
     pub fn copies_on(&self, host: &str) -> &[Vm] {
         &self.hosts.agents[self.hosts.index(host)].report.vms
+    }
+
+    /// What a host carries, with the VMs that are on their way to it.
+    pub fn load_of(&self, host: &str) -> HostLoad {
+        let Report { vms, capacity_mib, needs, traits, .. } =
+            &self.hosts.agents[self.hosts.index(host)].report;
+        let processors = traits.as_ref().and_then(|traits| traits.0.get(&TraitKind::Processor));
+        HostLoad {
+            host: host.into(),
+            vms: vms.len(),
+            used_mib: vms.iter().map(|vm| vm.spec.memory_mib).sum(),
+            capacity_mib: *capacity_mib,
+            vcpus: needs
+                .iter()
+                .flat_map(|needs| needs.vcpus.values())
+                .copied()
+                .map(u32::from)
+                .sum(),
+            processors: processors.map_or(0, |all| all.len() as u32),
+        }
     }
 
     fn deliver_reports(&mut self) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use decant_api::controller::{Consolidate, Drain, MigrateVm};
-use decant_api::rollout::{Policy, Stage, StartRollout, State};
+use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State};
 use decant_api::rules::{LabelHost, SetVmRules};
 use decant_api::traits::{FreeDisk, Names, NeededDisk};
 use decant_api::{Parameters, Postcopy};
@@ -279,4 +279,81 @@ fn a_dry_run_plans_again_once_a_vm_has_made_room_as_the_drain_does() {
     assert!(simulator.drain_a().and(simulator.drain_a()).is_ok_and(|hosts| !hosts.contains('a')));
     assert_eq!(plan.blockers, []);
     assert_eq!(plan.moves.iter().filter(|it| it.source == "a").count(), 2);
+}
+
+/// Gives each host these processors, and each of its VMs so many vCPUs.
+fn give_cpus(reports: &mut [Report], processors: &str, vcpus: u16) {
+    for report in reports {
+        report.traits.get_or_insert_default().0.insert(TraitKind::Processor, names(processors));
+        let all = report.vms.iter().map(|vm| (vm.spec.name.clone(), vcpus));
+        report.needs.get_or_insert_default().vcpus.extend(all);
+    }
+}
+
+#[test]
+fn two_vms_that_are_pinned_to_one_processor_share_no_host() {
+    let drain = |pin_of_b: &str, capacity_of_c| {
+        let (intent, mut reports) = fleet(&[(4, &[2]), (9, &[2]), (capacity_of_c, &[])]);
+        give_cpus(&mut reports, "0 1", 1);
+        for (report, (vm, pin)) in reports.iter_mut().zip([("a0", "0"), ("b0", pin_of_b)]) {
+            report.needs.get_or_insert_default().add(vm, TraitKind::Processor, &names(pin));
+        }
+        at_rest((intent, reports)).drain_a()
+    };
+    assert_eq!([drain("1", 4), drain("0", 4)], [Ok("b".into()), Ok("c".into())]);
+    let reason = drain("0", 1).unwrap_err();
+    assert!(reason.contains("host `b` has `b0` pinned to processor 0"), "{reason}");
+}
+
+#[test]
+fn a_drain_avoids_a_host_that_is_crowded_with_vcpus() {
+    let drain = |vcpus| {
+        let (intent, mut reports) = fleet(&[(4, &[1]), (4, &[]), (9, &[1])]);
+        give_cpus(&mut reports, "0", vcpus);
+        at_rest((intent, reports)).drain_a()
+    };
+    assert_eq!([drain(2), drain(3)], [Ok("c".into()), Ok("b".into())]);
+}
+
+/// Ten hosts that have four VMs each, with room for eight, and four processors. Gives the most VMs
+/// that a host has in a dry run, the most hosts out, and how many are blocked.
+fn half_empty_night(policy: Policy) -> (usize, usize, usize) {
+    let (intent, mut reports) = fleet(&[(8, &[1, 1, 1, 1][..]); 10]);
+    give_cpus(&mut reports, "0 1 2 3", 2);
+    let rollout = StartRollout { hosts: Vec::new(), policy };
+    let forecast =
+        forecast(intent, reports, DryRun { rollout, link_rate: 1 << 20, patch_ms: 9000 }).unwrap();
+    assert_eq!(forecast.fullest, forecast.busiest);
+    (forecast.fullest.map_or(0, |load| load.vms), forecast.peak_unavailable, forecast.blocked.len())
+}
+
+#[test]
+fn a_half_empty_fleet_is_packed_only_if_many_hosts_are_wanted_out() {
+    assert_eq!(half_empty_night(Policy::default()), (5, 2, 0));
+    assert_eq!(
+        half_empty_night(Policy { max_unavailable: Some(5), ..Policy::default() }),
+        (8, 5, 0)
+    );
+}
+
+#[test]
+fn the_limits_on_memory_and_vcpus_hold_though_they_block() {
+    let wide = Policy { max_unavailable: Some(5), ..Policy::default() };
+    let fill =
+        |percent| half_empty_night(Policy { max_fill_percent: Some(percent), ..wide.clone() });
+    let vcpus =
+        |percent| half_empty_night(Policy { max_vcpu_percent: Some(percent), ..wide.clone() });
+    assert_eq!([fill(75), vcpus(300)], [(6, 3, 0); 2]);
+    assert_eq!([fill(50), vcpus(200)], [(0, 0, 10); 2]);
+}
+
+/// `a0` fits no gap, and nor does any VM that could make way for it.
+#[test]
+fn gaps_that_are_smaller_than_most_vms_are_gathered_by_chains_of_moves() {
+    let hosts: [(u64, &[u64]); 5] = [(8, &[8]), (8, &[6]), (7, &[2, 2]), (2, &[]), (2, &[])];
+    let mut simulator = at_rest(fleet(&hosts));
+    let rollout = StartRollout { hosts: vec!["a".into()], policy: Policy::default() };
+    simulator.fleet.start_rollout(rollout, 0).unwrap();
+    simulator.play(|_| ());
+    assert_eq!(simulator.stage("a"), Stage::Patched);
 }

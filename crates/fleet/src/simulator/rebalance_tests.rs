@@ -13,8 +13,13 @@ use super::*;
 use crate::planner::Refusals;
 use crate::state::{Error, EventRecorder};
 
-const BACK: StartRebalance =
-    StartRebalance { goal: RebalanceGoal::Back, host: None, ago_ms: None, max_concurrent: None };
+const BACK: StartRebalance = StartRebalance {
+    goal: RebalanceGoal::Back,
+    host: None,
+    ago_ms: None,
+    rollout: None,
+    max_concurrent: None,
+};
 
 fn spread() -> StartRebalance {
     StartRebalance { goal: RebalanceGoal::Spread, ..BACK }
@@ -55,7 +60,7 @@ impl FleetSimulator<'_> {
         (0..20).for_each(|_| _ = self.tick_and_tell());
     }
 
-    fn places(&self) -> BTreeMap<String, String> {
+    pub(super) fn places(&self) -> BTreeMap<String, String> {
         self.copies().map(|it| (it.spec.name.clone(), it.host.clone())).collect()
     }
 

@@ -123,7 +123,7 @@ fn a_window_that_is_too_short_for_a_turn_is_refused_or_blocks_the_rollout() {
 }
 
 #[test]
-fn no_other_host_is_touched_until_the_canary_is_back() {
+fn no_other_host_is_touched_until_the_canary_is_proven() {
     let policy =
         Policy { checks: Checks { canaries: 1, ..Checks::default() }, ..Policy::default() };
     for installs in [false, true] {
@@ -132,9 +132,9 @@ fn no_other_host_is_touched_until_the_canary_is_back() {
         let (canaries, others): (Vec<_>, Vec<_>) =
             last.hosts.iter().map(|it| &it.turn).partition(|it| it.is_canary);
         let [canary] = canaries[..] else { panic!("{canaries:?}") };
-        assert!(canary.back_ms.unwrap() >= canary.patched_ms.unwrap() + 10 * MINUTE_MS);
+        assert!(canary.proven_ms.unwrap() >= canary.patched_ms.unwrap() + 10 * MINUTE_MS);
         for turn in others {
-            assert!(canary.back_ms <= turn.installed_ms.or(turn.out_ms), "{turn:?}");
+            assert!(canary.proven_ms <= turn.installed_ms.or(turn.out_ms), "{turn:?}");
             assert!(turn.installed_ms.is_some() == installs && turn.installed_ms <= turn.out_ms);
         }
     }

@@ -34,6 +34,10 @@ pub struct Intent {
     pub rules: BTreeMap<String, VmRules>,
     /// The latest rollout.
     pub rollout: Option<RolloutIntent>,
+    /// The rollouts before it, by their IDs.
+    pub past_rollouts: BTreeMap<u64, RolloutIntent>,
+    /// What those did with each of their hosts.
+    pub past_turns: BTreeMap<(u64, String), PastTurn>,
     /// The latest rebalance.
     pub rebalance: Option<RebalanceIntent>,
     /// The final outcomes of the migrations that an agent may still report.
@@ -61,6 +65,10 @@ impl Intent {
             Change::Order(id, order) => set_or_remove(&mut self.orders, id, order),
             Change::ToldEnd(cursor, end) => set_or_remove(&mut self.told_ends, cursor, end),
             Change::Rollout(rollout) => self.rollout = Some(rollout),
+            Change::PastRollout(id, rollout) => set_or_remove(&mut self.past_rollouts, id, rollout),
+            Change::PastTurn(id, host, turn) => {
+                set_or_remove(&mut self.past_turns, (id, host), turn)
+            }
             Change::Rebalance(rebalance) => self.rebalance = Some(rebalance),
             Change::Witnesses(witnesses) => self.witnesses = witnesses,
             Change::Silence(name, it) => set_or_remove(&mut self.silences, name, it.map(|it| *it)),
@@ -592,6 +600,12 @@ pub enum RolloutStep {
 /// the fleet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RolloutIntent {
+    /// Each rollout has the next number. The one that 0.3.0 has left is the first.
+    #[serde(default = "first_id", skip_serializing_if = "is_first_id")]
+    pub id: u64,
+    /// The rollout whose unpatched hosts it retries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_of: Option<u64>,
     /// The hosts to patch.
     pub hosts: BTreeSet<String>,
     /// The rollout's limits.
@@ -637,6 +651,24 @@ pub struct RolloutIntent {
     /// Where they end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub moves_until: Option<Bookmark>,
+}
+
+fn first_id() -> u64 {
+    1
+}
+
+fn is_first_id(id: &u64) -> bool {
+    *id == first_id()
+}
+
+/// What became of a host in a rollout that is no longer the latest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PastTurn {
+    /// `None` if its turn never came.
+    pub(super) step: Option<RolloutStep>,
+    pub(super) rack: Option<String>,
+    #[serde(with = "decant_api::stored")]
+    pub(super) times: Turn,
 }
 
 impl RolloutIntent {
@@ -698,6 +730,10 @@ pub enum Change {
     HistoryGap(u64),
     /// Replaces the rollout.
     Rollout(RolloutIntent),
+    /// Keeps or drops an earlier rollout, by its ID.
+    PastRollout(u64, Option<RolloutIntent>),
+    /// The same of one host's part in it.
+    PastTurn(u64, String, Option<PastTurn>),
     /// Replaces the rebalance.
     Rebalance(RebalanceIntent),
     /// Replaces [`Intent::witnesses`].

@@ -37,14 +37,16 @@ use hosts::record::HostRecord;
 pub(crate) use hosts::validation::make_printable;
 use intent::Changes;
 pub use intent::{
-    Bookmark, Change, ConsolidationPart, HostIntent, Intent, MoveOrder, Outcome, RebalanceIntent,
-    RolloutIntent, RolloutStep, Summary, ToldEnd,
+    Bookmark, Change, ConsolidationPart, HostIntent, Intent, MoveOrder, Outcome, PastTurn,
+    RebalanceIntent, RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
 pub use jobs::nights::Night;
+use jobs::rollout::archive::Archive;
 pub use jobs::rollout::hooks::{HookEnd, HookRun, Hooks};
 use jobs::rollout::pace::Curfew;
 pub use jobs::rollout::relapses::BootMark;
 pub use jobs::rollout::steps::RebootOrder;
+use jobs::rollout::trials::Trials;
 use moves::backoff::Backoff;
 use moves::ends::ToldEnds;
 use moves::record::MoveRecord;
@@ -84,6 +86,10 @@ pub struct Fleet {
     /// By `NAME/UUID`.
     rivals: BTreeMap<String, Rivals>,
     rollout: Option<RolloutIntent>,
+    archive: Archive,
+    trials: Trials,
+    /// The patch timeout of a silent host, if that is shorter, as of the last step.
+    fitted_timeout_ms: Option<u64>,
     rebalance: Option<RebalanceIntent>,
     rebalancing: jobs::rebalance::Progress,
     /// See [`Intent::witnesses`].
@@ -145,6 +151,9 @@ impl Fleet {
             trait_sets: TraitSets::default(),
             rivals: BTreeMap::new(),
             rollout: intent.rollout,
+            archive: Archive::new(intent.past_rollouts, intent.past_turns),
+            trials: Trials::default(),
+            fitted_timeout_ms: None,
             rebalance: intent.rebalance,
             rebalancing: jobs::rebalance::Progress::default(),
             witnesses: intent.witnesses,
@@ -377,7 +386,9 @@ impl Fleet {
             || self.withholds_move(source, destination)
         {
             return false;
-        } else if self.nova.is_some() && self.is_moved_by_nova(vm, source) {
+        }
+        self.trials.note_move(destination, self.now_ms);
+        if self.nova.is_some() && self.is_moved_by_nova(vm, source) {
             return self.order_live_migration(vm, [source, destination]);
         }
         let outgoing = self.order_move(vm, source, destination, None);

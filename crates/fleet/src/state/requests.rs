@@ -70,6 +70,9 @@ pub enum Error {
     Stale { vm: String, host: String },
     #[error("no rollout is under way; see `decant rollout start`")]
     NoRollout,
+    /// No rollout of that ID is kept.
+    #[error("there is no rollout {0}; `decant rollout list` shows those that are kept")]
+    NoSuchRollout(u64),
     #[error("no rebalance is under way; see `decant rebalance --help`")]
     NoRebalance,
     #[error(
@@ -129,9 +132,8 @@ impl From<Error> for Problem {
         use Error::*;
         let kind = match error {
             Invalid(_) => ProblemKind::Invalid,
-            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoRollout | NoRebalance => {
-                ProblemKind::NotFound
-            }
+            NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoSuchRollout(_) | NoRollout
+            | NoRebalance => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
             Silent { .. }
             | Unknown { .. }

@@ -54,6 +54,7 @@ impl Fleet {
             service: host.service(),
             // Its VMs are packed, and its reservations kept, as a rollout's are.
             patch: if host.intent.is_consolidating { Patch::Out } else { patch },
+            trust: self.trust(host),
             hindrance: host.hindrance(&self.backoff, now_ms),
             awaits_install: installs_first && patch == Patch::Due && self.lacks_install(host),
             is_clearing: host.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
@@ -142,7 +143,7 @@ impl Fleet {
 }
 
 fn attach_needs(vms: &mut [planner::Vm], needs: Option<&DomainNeeds>) {
-    vms.iter_mut().for_each(|vm| (vm.needs, vm.disks) = Default::default());
+    vms.iter_mut().for_each(|vm| (vm.needs, vm.disks, vm.vcpus) = Default::default());
     let Some(needs) = needs else { return };
     let keys = Vec::from_iter(vms.iter().map(|vm| vm.key));
     let index_of = |name: &String| {
@@ -154,6 +155,7 @@ fn attach_needs(vms: &mut [planner::Vm], needs: Option<&DomainNeeds>) {
             vms[index].needs[needed.kind as usize] = Some(needed.names.clone());
         }
     }
+    vms.iter_mut().for_each(|vm| vm.vcpus = needs.vcpus.get(&vm.name).copied().unwrap_or(0));
     for disk in &needs.disks {
         index_of(&disk.vm).inspect(|&index| vms[index].disks.push(disk.clone()));
     }

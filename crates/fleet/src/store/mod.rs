@@ -2,7 +2,8 @@
 //!
 //! Records are JSON under plain keys: `term`, `saves`, `gaps`, `last-words-term`, `witnesses`,
 //! `history-gap`, `rollout`, `rebalance`, `terms/TERM`, `hosts/NAME`, `silences/HOST`, `vms/NAME`,
-//! `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID` and `told-ends/CURSOR`.
+//! `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID`, `told-ends/CURSOR`,
+//! `past-rollouts/ID` and `past-turns/ID/HOST`.
 
 mod embedded;
 mod etcd;
@@ -44,6 +45,8 @@ const HISTORY_GAP: &str = "history-gap";
 const SILENCES: &str = "silences/";
 const WITNESSES: &str = "witnesses";
 const ROLLOUT: &str = "rollout";
+const PAST_ROLLOUTS: &str = "past-rollouts/";
+const PAST_TURNS: &str = "past-turns/";
 const REBALANCE: &str = "rebalance";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
@@ -338,6 +341,10 @@ fn record(change: Change) -> Record {
         Change::Order(id, it) => (format!("{ORDERS}{id}"), it.as_ref().map(encode)),
         Change::ToldEnd(cursor, it) => (format!("{TOLD_ENDS}{cursor}"), it.as_ref().map(encode)),
         Change::Rollout(rollout) => (ROLLOUT.into(), Some(encode(&rollout))),
+        Change::PastRollout(id, it) => (format!("{PAST_ROLLOUTS}{id}"), it.as_ref().map(encode)),
+        Change::PastTurn(id, host, it) => {
+            (format!("{PAST_TURNS}{id}/{host}"), it.as_ref().map(encode))
+        }
         Change::Rebalance(it) => (REBALANCE.into(), Some(encode(&it))),
         Change::Silence(name, it) => (format!("{SILENCES}{name}"), it.as_ref().map(encode)),
         Change::HistoryGap(cursor) => number(HISTORY_GAP, cursor),
@@ -382,6 +389,17 @@ impl Contents {
             SILENCES => intent.apply(Change::Silence(name.into(), from_slice(json)?)),
             WITNESSES => intent.apply(Change::Witnesses(from_slice(json)?)),
             ROLLOUT => intent.apply(Change::Rollout(from_slice(json)?)),
+            PAST_ROLLOUTS => {
+                intent.apply(Change::PastRollout(from_slice(name.as_bytes())?, from_slice(json)?))
+            }
+            PAST_TURNS => {
+                let (id, host) = name.split_once('/').unwrap_or_default();
+                intent.apply(Change::PastTurn(
+                    from_slice(id.as_bytes())?,
+                    host.into(),
+                    from_slice(json)?,
+                ))
+            }
             REBALANCE => intent.apply(Change::Rebalance(from_slice(json)?)),
             HOSTS => intent.apply(Change::Host(name.into(), from_slice(json)?)),
             VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),

@@ -14,7 +14,9 @@ use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, PastMoveQuery, VmQ
 use decant_api::overview::{Overview, Sample};
 use decant_api::rebalance::{Rebalance, RebalancePlan, StartRebalance};
 use decant_api::report::{NightReport, PastMove, ReportQuery};
-use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
+use decant_api::rollout::{
+    DryRun, DryRunProgress, Forecast, RetryRollout, Rollout, RolloutSummary, StartRollout,
+};
 use decant_api::rules::{LabelHost, SetVmRules, VmRules};
 use decant_api::{Console, Migration, MigrationId, ProblemKind, RevocationList, Vm};
 use decant_trust::{Identity, Principal};
@@ -229,6 +231,13 @@ routes! {
     /// Start a rollout
     START_ROLLOUT = POST "/v2/rollout" as FLEET_COMMAND,
         fn start_rollout(; takes StartRollout) gives Rollout;
+    /// Retry the hosts that a rollout has left unpatched
+    RETRY_ROLLOUT = POST "/v2/rollout/retry" as FLEET_COMMAND,
+        fn retry_rollout(; takes RetryRollout) gives Rollout;
+    /// List the rollouts that are kept, oldest first
+    ROLLOUTS = GET "/v2/rollouts" as OPERATOR_READ, fn rollouts() gives Vec<RolloutSummary>;
+    /// Show one of them
+    ONE_ROLLOUT = GET "/v2/rollouts/{id}" as OPERATOR_READ, fn one_rollout(id: u64) gives Rollout;
     /// Watch the latest rollout
     WATCH_ROLLOUT = GET "/v2/rollout/watch" as OPERATOR_READ, fn watch_rollout() streams Rollout;
     /// Forecast a rollout

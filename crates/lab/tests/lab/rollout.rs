@@ -17,21 +17,39 @@ fn twenty_hosts_are_patched_while_the_leader_etcd_and_agents_are_killed() {
     assert_eq!(report["killed"].as_array().unwrap().len(), 8, "{report}");
 }
 
-/// The hours are simulated ones, so the machine's speed does not come into it.
+/// The minutes are simulated ones, so the machine's speed does not come into it.
 #[test]
 fn the_full_size_night_fits_its_window() {
     let report = report(&["night", "--hosts", "400"]);
     let figure = |key: &str| report[key].as_f64().unwrap();
-    assert!((figure("lower_bound_hours")..=4.5).contains(&figure("hours")), "{report}");
+    assert!((figure("floor_minutes")..=4.5 * 60.0).contains(&figure("end_minutes")), "{report}");
     assert!((1.0..=1.2).contains(&figure("moves_per_vm")), "{report}");
     assert!(figure("hosts_failed") > 0.0 && figure("blips") > 0.0, "{report}");
+}
+
+#[test]
+fn short_turns_with_little_spare_memory_stay_near_their_floor() {
+    let report = report(&[
+        "night",
+        "--hosts",
+        "400",
+        "--away",
+        "60s",
+        "--spare",
+        "5",
+        "--never-return",
+        "0.5",
+    ]);
+    let figure = |key: &str| report[key].as_f64().unwrap();
+    assert!((1.0..=1.3).contains(&(figure("minutes") / figure("floor_minutes"))), "{report}");
+    assert!((1.0..=1.25).contains(&figure("moves_per_vm")), "{report}");
 }
 
 #[test]
 fn a_tenth_of_a_zone_is_patched_near_its_floor_through_deaths_and_churn() {
     let report = report(&["night", "--zone", "--hosts", "400"]);
     let figure = |key: &str| report[key].as_f64().unwrap();
-    assert!((1.0..=1.25).contains(&(figure("hours") / figure("floor_hours"))), "{report}");
+    assert!((1.0..=1.25).contains(&(figure("end_minutes") / figure("floor_minutes"))), "{report}");
     assert!((1.0..=1.2).contains(&figure("moves_per_vm")), "{report}");
     for fired in ["vms_died_with_hosts", "vms_created", "moves_at_leaders_death", "blips"] {
         assert!(figure(fired) > 0.0, "{report}");

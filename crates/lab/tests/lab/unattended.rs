@@ -105,6 +105,36 @@ fn a_patch_that_breaks_the_bridge_stops_at_the_canary_though_the_leader_dies_in_
 }
 
 #[test]
+fn a_canary_is_judged_under_a_guest_and_its_crash_costs_no_other() {
+    in_sandbox(|options| {
+        let rig = Rig::start(2, 5.0, options)?;
+        let (testbed, mut guests) = (&*rig.testbed, Vec::new());
+        for (host, domain) in rig.hosts().iter().zip(Domain::series(&[Kind::Plain], 256, 1)) {
+            guests.push(Guest::boot(&rig, host, domain)?);
+        }
+        testbed.start_agents()?;
+        decant(testbed, "rollout start --canaries 1 --min-ready 1h --no-wait")?;
+        let canary = await_handover(testbed);
+        reboot(testbed, &canary)?;
+        await_host(testbed, "its guest", |it| {
+            it.waits_for.as_ref().is_some_and(|why| why.contains("under a few guests"))
+        });
+        let other = if canary == "a" { "b" } else { "a" };
+        let vms_on_other = || testbed.insist(async |api| api.host(other).await).unwrap().vms;
+        eventually("the end of its move", || vms_on_other() == 1);
+        (testbed.host(&canary).power_off(Harm::SwitchedOff, None)?.heal)()?;
+        let failed =
+            await_host(testbed, "the failure", |it| matches!(it.stage, Stage::Failed { .. }));
+        assert_eq!(failed.turn.vms_at_failure.len(), 1);
+        let Rollout { state, hosts, .. } = rollout(testbed);
+        assert!(matches!(state, State::Paused { .. }));
+        assert!(hosts.iter().all(|host| host.name == canary || host.turn.out_ms.is_none()));
+        assert_eq!(vms_on_other(), 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_host_whose_storage_is_gone_after_its_patch_fails_the_doctor_by_default() {
     in_sandbox(|options| {
         let storage = format!("{DIRECTORY}/storage");

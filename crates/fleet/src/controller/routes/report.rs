@@ -27,8 +27,8 @@ async fn report(Leading(leader): Leading, Query(query): Query<ReportQuery>) -> R
 }
 
 async fn moves(Leading(leader): Leading, Query(query): Query<PastMoveQuery>) -> Answer {
-    let PastMoveQuery { last_ms, host, vm, .. } = query.clone();
-    let wanted = ReportQuery { last_ms, host, vm };
+    let PastMoveQuery { last_ms, rollout, host, vm, .. } = query.clone();
+    let wanted = ReportQuery { last_ms, rollout, host, vm };
     let snapshot = async {
         let moves = leader.once_told(|fleet| fleet.move_snapshot(&wanted)).await??;
         work_on(moves.count_at_most(), || moves.select()).await

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::response::Response;
-use decant_api::rollout::{DryRun, DryRunProgress, Forecast, Rollout, StartRollout};
+use decant_api::rollout::{
+    DryRun, DryRunProgress, Forecast, RetryRollout, Rollout, RolloutSummary, StartRollout,
+};
 use decant_http::routes::controller as route;
 use decant_http::{ErrorResponse, Json, Path, Reply, RouterExt, lines};
 use futures_util::stream;
@@ -26,6 +28,9 @@ pub(super) fn router() -> Router<CurrentLeader> {
     Router::new()
         .on(route::ROLLOUT, status)
         .on(route::START_ROLLOUT, start)
+        .on(route::RETRY_ROLLOUT, retry)
+        .on(route::ROLLOUTS, list)
+        .on(route::ONE_ROLLOUT, one)
         .on(route::WATCH_ROLLOUT, watch_rollout)
         .on(route::DRY_RUN, dry_run)
         .on(route::WATCH_DRY_RUN, watch_dry_run)
@@ -46,6 +51,18 @@ async fn watch_rollout(Leading(leader): Leading) -> Result<Response, ErrorRespon
 
 async fn start(at: Leading, Json(request): Json<StartRollout>) -> Reply<Rollout> {
     amend(at, |fleet| fleet.start_rollout(request, now_ms())).await
+}
+
+async fn retry(at: Leading, Json(request): Json<RetryRollout>) -> Reply<Rollout> {
+    amend(at, |fleet| fleet.retry_rollout(request, now_ms())).await
+}
+
+async fn list(Leading(leader): Leading) -> Reply<Vec<RolloutSummary>> {
+    Ok(Json(leader.read(Fleet::rollouts)))
+}
+
+async fn one(Leading(leader): Leading, Path(id): Path<u64>) -> Reply<Rollout> {
+    Ok(Json(leader.read(|fleet| fleet.one_rollout(id))?))
 }
 
 async fn amend(

@@ -112,10 +112,8 @@ pub(in crate::state) struct Probation {
     pub result: Option<(String, Option<String>)>,
     /// Why the last run failed.
     pub failure: Option<String>,
-    /// The boot in which a canary first passed, and when.
-    pub ready: Option<(String, u64)>,
-    /// It has passed for good in that boot, and only its shut-down domains have yet to start.
-    pub has_passed: bool,
+    /// The boot in which it has passed. Only its shut-down domains have yet to start then.
+    pub passed_boot: Option<String>,
 }
 
 /// What this controller has done to have a host run its [steps](crate::state::jobs::rollout::steps).

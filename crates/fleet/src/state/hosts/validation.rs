@@ -148,7 +148,8 @@ fn bound_traits(Traits(traits): &mut Traits) {
 fn bound_needs(needs: &mut DomainNeeds) {
     needs.traits.retain(|it| it.kind != TraitKind::Unknown && !it.vms.is_empty());
     needs.disks.iter_mut().for_each(|disk| disk.mib = disk.mib.min(MAX_MIB));
-    let of_traits = needs.traits.iter().flat_map(|it| it.names.iter().chain(&it.vms));
+    let of_traits =
+        needs.traits.iter().flat_map(|it| it.names.iter().chain(&it.vms)).chain(needs.vcpus.keys());
     if !are_bounded(of_traits.chain(needs.disks.iter().flat_map(|it| [&it.vm, &it.directory]))) {
         *needs = DomainNeeds::default();
     }

@@ -118,17 +118,18 @@ impl Fleet {
     }
 
     fn rebalance_intent(&self, request: &StartRebalance) -> Result<RebalanceIntent, Error> {
-        let StartRebalance { goal, host, ago_ms, max_concurrent } = request.clone();
+        let StartRebalance { goal, host, ago_ms, rollout, max_concurrent } = request.clone();
         let invalid = |why: &str| Err(Error::Invalid(why.into()));
         self.check_no_rollout()?;
         let history = &self.told_ends.history;
-        let start = self.start_of_period(host.as_deref(), ago_ms, RolloutIntent::start_of_night)?;
+        let start =
+            self.start_of_period(host.as_deref(), ago_ms, rollout, RolloutIntent::start_of_night)?;
         let back_to = match (goal, start) {
             _ if max_concurrent == Some(0) => {
                 return invalid("with a limit of 0, no VM could move");
             }
-            (RebalanceGoal::Spread, _) if host.is_some() || ago_ms.is_some() => {
-                return invalid("a host and a time are only for sending VMs back");
+            (RebalanceGoal::Spread, _) if host.is_some() || ago_ms.or(rollout).is_some() => {
+                return invalid("a host, a time and a rollout are only for sending VMs back");
             }
             (RebalanceGoal::Spread, _) => None,
             (RebalanceGoal::Back, None) => {

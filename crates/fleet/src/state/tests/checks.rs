@@ -3,6 +3,7 @@
 use decant_api::VmState::Running;
 use decant_api::controller::StartVm;
 use decant_api::rollout::{Checks, Member, Policy, Skipped, Stage, StartRollout, State, Turn};
+use decant_api::rules::SetVmRules;
 use decant_api::{Failure, FailureKind, VmSpec};
 
 use super::rollout::{handovers, unanswered};
@@ -122,18 +123,30 @@ fn a_check_from_before_a_reboot_does_not_open_the_host() {
     assert_eq!(check_after(&mut script, 1, None), Stage::Patched);
 }
 
+/// `b` is a canary that has passed its first check. `a`'s VM is pinned, so `b` is judged empty.
+fn on_trial() -> Script {
+    let mut script = back(one_canary());
+    let pin = SetVmRules { pinned: Some(true), ..SetVmRules::default() };
+    script.fleet.set_vm_rules("vm", pin).unwrap();
+    assert_eq!(check_after(&mut script, 0, None), Stage::Patched);
+    script
+}
+
+fn is_proven_after(script: &mut Script, minutes: u64) -> bool {
+    assert_eq!(check_after(script, minutes, None), Stage::Patched);
+    b(script).turn.proven_ms.is_some()
+}
+
 /// The next leader has no hook of its own, and must still ask for one.
 #[test]
 fn a_new_leader_checks_a_canary_for_its_whole_time_again() {
-    let mut script = back(one_canary());
-    for minutes in [0, 59] {
-        assert_eq!(check_after(&mut script, minutes, None), Stage::Returning);
-    }
+    let mut script = on_trial();
+    assert!(!is_proven_after(&mut script, 59));
     let mut script = change_leader(script, "second");
-    for minutes in [1, 59] {
-        assert_eq!(check_after(&mut script, minutes, None), Stage::Returning);
-    }
-    assert_eq!(check_after(&mut script, 1, None), Stage::Patched);
+    assert_eq!(
+        [1, 59, 1].map(|minutes| is_proven_after(&mut script, minutes)),
+        [false, false, true]
+    );
 }
 
 #[test]
@@ -142,20 +155,13 @@ fn a_canary_that_does_not_stay_healthy_pauses_the_rollout_whatever_it_tolerates(
     let events: [(Event, &str); 3] = [
         (|it| _ = check_after(it, 1, Some("no bridge")), "no bridge"),
         (|it| it.fleet.handle_unreachable("b", "cut off"), "does not answer"),
-        (
-            |it| {
-                boots(it, "third", "new");
-                check_after(it, 1, None);
-            },
-            "rebooted again",
-        ),
+        (|it| boots(it, "third", "new"), "rebooted since its patch"),
     ];
     for (happens, cause) in events {
-        let mut script = back(one_canary());
-        check_after(&mut script, 0, None);
+        let mut script = on_trial();
         happens(&mut script);
         assert_eq!(unanswered(&mut script), []);
-        assert_failed(&script, cause);
+        assert_failed(&script, &format!("{cause}; VMs on it then: 0"));
         assert!(is_paused(&script));
     }
 }
@@ -249,16 +255,14 @@ fn a_migration_address_is_tried_by_hosts_of_its_pool_that_answer_and_are_on_that
 
 #[test]
 fn time_in_which_a_canary_could_not_be_checked_does_not_count() {
-    let mut script = back(one_canary());
-    check_after(&mut script, 0, None);
+    let mut script = on_trial();
     let mut blind = Report { boot_id: "second".into(), ..script.report("b", None, None) };
     blind.watermark.busy = 1;
     script.fleet.handle_report(blind);
     script.now_ms += 20 * MINUTE_MS;
     assert_eq!(unanswered(&mut script), []);
     boots(&mut script, "second", "new");
-    assert_eq!(check_after(&mut script, 45, None), Stage::Returning);
-    assert_eq!(check_after(&mut script, 60, None), Stage::Patched);
+    assert_eq!([45, 60].map(|minutes| is_proven_after(&mut script, minutes)), [false, true]);
 }
 
 #[test]

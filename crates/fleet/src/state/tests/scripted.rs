@@ -408,7 +408,7 @@ fn a_vm_whose_move_to_a_silent_host_has_completed_is_named_as_not_back() {
     script.step();
     script.fleet.tell(EventRecorder::default().poll(&script.fleet), 1);
     let (goal, host) = (RebalanceGoal::Back, Some("a".into()));
-    let request = StartRebalance { goal, host, ago_ms: None, max_concurrent: None };
+    let request = StartRebalance { goal, host, ago_ms: None, rollout: None, max_concurrent: None };
     script.fleet.start_rebalance(&request).unwrap();
     script.step();
     assert_eq!(script.fleet.rebalance().unwrap().stranded.count, 1);

@@ -38,8 +38,9 @@ impl Fleet {
                 || end.is_some()
                 || query.last_ms.is_some() && it.ended_ms >= since_ms
         };
-        let rollout = self.rollout.as_ref().filter(is_in_period);
-        let view = rollout.map(|_| self.rollout()).transpose()?;
+        let named = query.rollout.map(|id| self.rollout_intent(id)).transpose()?;
+        let rollout = named.or(self.rollout.as_ref().filter(is_in_period));
+        let view = rollout.map(|it| self.one_rollout(it.id)).transpose()?;
         let report = NightReport {
             since_ms,
             until_ms,
@@ -58,9 +59,14 @@ impl Fleet {
 
     /// A snapshot of a report's moves. It costs next to nothing, unless its VM is no longer listed.
     pub fn move_snapshot(&self, query: &ReportQuery) -> Result<MoveSnapshot, Error> {
-        let start =
-            self.start_of_period(query.host.as_deref(), query.last_ms, RolloutIntent::start)?;
-        let rollout = self.rollout.as_ref().filter(|it| Some(it.start()) == start);
+        let start = self.start_of_period(
+            query.host.as_deref(),
+            query.last_ms,
+            query.rollout,
+            RolloutIntent::start,
+        )?;
+        let named = query.rollout.map(|id| self.rollout_intent(id)).transpose()?;
+        let rollout = named.or(self.rollout.as_ref()).filter(|it| Some(it.start()) == start);
         let end = rollout.filter(|_| query.last_ms.is_none()).and_then(RolloutIntent::end);
         let history = self.told_ends.history.clone();
         if let Some(vm) = query.vm.as_ref().filter(|vm| !self.is_listed(vm))
@@ -71,14 +77,25 @@ impl Fleet {
         Ok(MoveSnapshot { history, query: query.clone(), start, end })
     }
 
-    /// The time `ago_ms` before now. Without that, what `of_rollout` gives for the latest rollout, or
+    /// The time `ago_ms` before now, or the start of a `rollout`. Without those, what `of_rollout` gives for the latest rollout, or
     /// the start of the latest drain of `host` if that is later.
     pub(in crate::state) fn start_of_period(
         &self,
         host: Option<&str>,
         ago_ms: Option<u64>,
+        rollout: Option<u64>,
         of_rollout: fn(&RolloutIntent) -> Bookmark,
     ) -> Result<Option<Bookmark>, Error> {
+        if let Some(id) = rollout {
+            let named = self.rollout_intent(id)?;
+            // The host may have been removed since.
+            let outsider = host.filter(|name| !named.hosts.contains(*name));
+            outsider.map(|name| self.known(name)).transpose()?;
+            return match ago_ms {
+                Some(_) => Err(Error::Invalid("give only one of a rollout and a time".into())),
+                None => Ok(Some(named.start())),
+            };
+        }
         let host = host.map(|name| self.known(name)).transpose()?;
         let of_drain = host.and_then(|it| it.intent.drain_start.clone());
         Ok((ago_ms.map(|ms| Bookmark::at(self.time_of_day_ms().saturating_sub(ms))))
@@ -116,6 +133,14 @@ impl Fleet {
                 shut_off: shut_off.cloned().collect(),
             }
         }));
+        if !self.is_latest_rollout(rollout.id) {
+            for host in &mut hosts {
+                let past = self.archive.turn(rollout.id, &host.name);
+                host.rack = past.and_then(|it| it.rack.clone());
+                host.turn = past.map(|it| it.times.clone()).unwrap_or_default();
+                host.shut_off.clear();
+            }
+        }
         hosts.sort_by(|one, other| one.name.cmp(&other.name));
         hosts
     }

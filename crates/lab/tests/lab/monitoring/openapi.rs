@@ -177,6 +177,9 @@ fn the_controller_is_as_its_document_says() {
         for verb in ["done/a", "pause", "resume", "abort"] {
             api.call(&format!("POST /v2/rollout/{verb}"), NONE);
         }
+        api.exchange("POST /v2/rollout/retry", json!({ "id": 2 }), 404);
+        assert_eq!(api.call("GET /v2/rollouts", NONE)[0]["id"], 1);
+        api.call("GET /v2/rollouts/1", NONE);
         let hosts = ["hosts", "hosts/b/watch", "hosts/b/drain", "hosts/b/migrations"];
         let others = ["migrations", "rollout/watch", "overview", "events", "events/watch"];
         let report = ["report", "report/moves", "report/hosts.csv", "report/moves.csv"];

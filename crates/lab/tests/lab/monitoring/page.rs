@@ -117,7 +117,7 @@ fn show_a_rollouts_terms(testbed: &Testbed, browser: &Browser) {
     browser.await_text("#rollout", &format!("{start_time} GMT+5:45 to "));
     browser.await_text(
         "#rollout",
-        &format!("must run kernel {MARKUP}. Canaries: 1, each healthy for 10 min."),
+        &format!("must run kernel {MARKUP}. Canaries: 1, each healthy under guests for 10 min."),
     );
     browser.await_text("#rollout", "VMs that cannot move: skip.");
     assert_eq!(browser.evaluate("$$('img').length"), 0);

@@ -14,7 +14,7 @@ use crate::state::hosts::record::Probation;
 use crate::state::{BootMark, Fleet, HostRecord, Order, RolloutStep, make_printable};
 
 /// The longest time between two runs of a host's checks.
-const INTERVAL_MS: u64 = 10_000;
+pub(super) const INTERVAL_MS: u64 = 10_000;
 /// How many hosts may try a migration address. With only one, its own fault would fail the check.
 const PATH_TESTERS: usize = 3;
 
@@ -35,11 +35,8 @@ impl Fleet {
         testers.take(PATH_TESTERS).map(|(name, _)| name.clone()).collect()
     }
 
-    /// How many more hosts must return before the rest may be taken out.
-    pub fn canaries_left(&self) -> usize {
-        let wanted = self.policy().checks.canaries;
-        let is_patched = |it: &&HostRecord| it.intent.rollout_step == Some(RolloutStep::Patched);
-        wanted - self.hosts.values().filter(is_patched).take(wanted).count()
+    pub(super) fn has_check_hook(&self) -> bool {
+        self.hooks.checks || self.rollout.as_ref().is_some_and(|rollout| rollout.has_check_hook)
     }
 
     /// For a host that is back from its patch: orders its checks, or acts on their result.
@@ -49,14 +46,12 @@ impl Fleet {
             self.return_once_restarted(name);
             return None;
         }
-        let hook = self.hooks.checks || self.rollout.as_ref()?.has_check_hook;
+        let hook = self.has_check_hook();
         let host = self.host_mut(name);
         let boot = boot_of(host.boot_id()?).to_owned();
         let has_fallen_back = host.intent.turn.stays_in_service;
         let expected = checks.kernel.as_ref().filter(|_| !has_fallen_back);
         let wrong_kernel = expected.and_then(|it| wrong_kernel(host.kernel(), it));
-        let is_canary = host.intent.turn.is_canary && !has_fallen_back;
-        let soak_ms = if is_canary { checks.min_ready_ms } else { 0 };
         let by_nova =
             host.compute.as_ref().and_then(|it| it.why_unhealthy(&boot)).map(String::from);
         let is_good = wrong_kernel.is_none() && by_nova.is_none();
@@ -76,23 +71,17 @@ impl Fleet {
                 hook,
             });
         };
-        let has_rebooted = checked_boot != boot
-            || probation.ready.as_ref().is_some_and(|(ready_boot, _)| *ready_boot != boot);
-        let reboot = has_rebooted.then(|| "it has rebooted again".to_owned());
+        let reboot = (checked_boot != boot).then(|| "it has rebooted again".to_owned());
         probation.failure = wrong_kernel.or(reboot).or(failure).or(by_nova);
         match probation.failure.clone() {
-            Some(why) if probation.ready.is_some() => self.fail_canary(name, &why),
             Some(why) if now_ms.saturating_sub(since_ms) >= checks.timeout_ms => {
                 self.fail_checks(name, format!("it failed its checks: {why}"));
             }
             Some(_) => probation.next_ms = now_ms + INTERVAL_MS.min(checks.timeout_ms / 4),
             None => {
-                let (_, ready_ms) = *probation.ready.get_or_insert((boot, now_ms));
-                probation.next_ms = now_ms + INTERVAL_MS.min(soak_ms / 4);
-                if now_ms.saturating_sub(ready_ms) >= soak_ms {
-                    probation.has_passed = true;
-                    self.return_once_restarted(name);
-                }
+                probation.passed_boot = Some(boot);
+                probation.next_ms = now_ms + INTERVAL_MS.min(checks.min_ready_ms / 4);
+                self.return_once_restarted(name);
             }
         }
         None
@@ -110,10 +99,6 @@ impl Fleet {
         {
             probation.result = Some((boot.into(), failure));
         }
-    }
-
-    pub(super) fn fail_canary(&mut self, name: &str, why: &str) {
-        self.fail_checks(name, format!("it passed its checks, and did not stay healthy: {why}"));
     }
 
     fn fail_checks(&mut self, name: &str, reason: String) {
@@ -167,25 +152,17 @@ impl HostRecord {
 
     /// Whether the host is out only until its shut-down domains run again.
     pub(in crate::state) fn has_passed_checks(&self) -> bool {
-        let boot = self.probation.ready.as_ref().map(|(boot, _)| boot.as_str());
-        self.probation.has_passed && self.is_patching() && boot == self.boot_id().map(boot_of)
+        let passed_boot = self.probation.passed_boot.as_deref();
+        self.is_patching() && passed_boot.is_some() && passed_boot == self.boot_id().map(boot_of)
     }
 }
 
 impl Probation {
-    /// Notes that the host cannot be checked now. A canary that so misses a check starts its time anew.
-    pub(super) fn note_wait(&mut self, now_ms: u64) {
-        if !self.has_passed && now_ms >= self.next_ms + INTERVAL_MS {
-            self.ready = None;
-        }
-    }
-
     /// What the host waits for.
     pub(super) fn explanation(&self) -> String {
-        match (&self.failure, &self.ready) {
+        match (&self.failure, &self.passed_boot) {
             (Some(why), _) => format!("its checks are repeated, since {why}"),
-            _ if self.has_passed => "the domains that were shut down are being started".into(),
-            (None, Some(_)) => "it has passed its checks, and as a canary must stay healthy".into(),
+            (None, Some(_)) => "the domains that were shut down are being started".into(),
             (None, None) => "it is being checked".into(),
         }
     }

@@ -1,5 +1,6 @@
 //! A rollout patches host after host. [`turns`] has the steps of one host.
 
+pub(in crate::state) mod archive;
 pub(in crate::state) mod calendar;
 pub(in crate::state) mod checks;
 pub(in crate::state) mod gate;
@@ -9,6 +10,8 @@ pub(in crate::state) mod new_vms;
 pub(in crate::state) mod pace;
 pub(in crate::state) mod relapses;
 pub(in crate::state) mod returns;
+pub(in crate::state) mod start;
 pub(in crate::state) mod steps;
+pub(in crate::state) mod trials;
 pub(in crate::state) mod turns;
 pub(in crate::state) mod view;

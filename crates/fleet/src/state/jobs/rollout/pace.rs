@@ -2,7 +2,7 @@
 //!
 //! It is all worked out from the stored [`Turn`]s, so a new leader expects what the last one did.
 
-use decant_api::rollout::{Turn, Window};
+use decant_api::rollout::{Policy, Turn, Window};
 
 use super::calendar::Calendar;
 use crate::planner::Patch;
@@ -10,6 +10,11 @@ use crate::state::Fleet;
 
 /// What 25 Gbit/s carries. No drain is expected to be quicker.
 const MIB_PER_MS: u64 = 3;
+/// Once so many hosts are back, a silent one has failed after so many times the slowest's absence.
+const RETURNS_TO_FIT: usize = 5;
+const PATIENCE: u64 = 4;
+/// But a host whose new kernel hangs is reset only after the check timeout, and then needs a full boot.
+const FULL_BOOT_MS: u64 = 5 * 60_000;
 /// A forecast gives up after so many windows.
 const MAX_WINDOWS: usize = 400;
 
@@ -73,11 +78,22 @@ impl Fleet {
 
     /// That percentile of the times from a handover to the first passed check.
     fn measured_patch_ms(&self, percent: usize) -> Option<u64> {
-        let patch_ms = |it: &Turn| {
-            let soak_ms = if it.is_canary { self.policy().checks.min_ready_ms } else { 0 };
-            it.back_ms?.checked_sub(it.handed_over_ms?)?.checked_sub(soak_ms)
-        };
-        percentile(self.turns().filter_map(patch_ms), percent)
+        percentile(self.times_away_ms(), percent)
+    }
+
+    fn times_away_ms(&self) -> impl Iterator<Item = u64> {
+        self.turns().filter_map(|turn| turn.back_ms?.checked_sub(turn.handed_over_ms?))
+    }
+
+    /// A shorter patch timeout for silent hosts, if the operator has left it at its default and enough
+    /// hosts have shown how long a return takes.
+    pub(super) fn fit_timeout_ms(&self) -> Option<u64> {
+        let Policy { patch_timeout_ms, ref checks, .. } = *self.policy();
+        let (count, slowest_ms) =
+            self.times_away_ms().fold((0, 0), |(count, most), ms| (count + 1, ms.max(most)));
+        let least_ms = checks.timeout_ms.saturating_add(FULL_BOOT_MS);
+        (count >= RETURNS_TO_FIT && patch_timeout_ms == Policy::default().patch_timeout_ms)
+            .then(|| slowest_ms.saturating_mul(PATIENCE).max(least_ms).min(patch_timeout_ms))
     }
 
     pub(super) fn curfew_at(&self, now_ms: u64) -> Curfew {

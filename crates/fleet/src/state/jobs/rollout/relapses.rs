@@ -142,7 +142,7 @@ impl Fleet {
         ))
     }
 
-    fn fail_relapsed(&mut self, name: &str, cause: &str) {
+    pub(super) fn fail_relapsed(&mut self, name: &str, cause: &str) {
         let (vms, others) = (self.residents(name), self.patched_count() - 1);
         let expected = EARLY_ACCIDENTS.min(others / PATCHED_PER_EARLY_ACCIDENT)
             + others / PATCHED_PER_ACCIDENT;
@@ -189,7 +189,7 @@ impl Fleet {
 }
 
 impl HostRecord {
-    fn is_patched(&self) -> bool {
+    pub(super) fn is_patched(&self) -> bool {
         self.intent.rollout_step == Some(RolloutStep::Patched)
     }
 }

@@ -92,13 +92,9 @@ impl Fleet {
             self.host_mut(name).patching_ms = Some(now_ms);
             return self.advance_checks(name);
         };
-        if wait != Wait::Agent {
-            self.host_mut(name).probation.note_wait(now_ms);
-        }
-        let probation = &self.hosts[name].probation;
-        if wait == Wait::Agent && probation.ready.is_some() && !probation.has_passed {
-            self.fail_canary(name, &wait.to_string());
-        } else if let Some(reason) =
+        let is_silent = !self.hosts[name].reachable;
+        let timeout_ms = self.fitted_timeout_ms.filter(|_| is_silent).unwrap_or(timeout_ms);
+        if let Some(reason) =
             wait.overdue().filter(|_| now_ms.saturating_sub(since_ms) >= timeout_ms)
         {
             self.keep_lines_of_reboot(name);

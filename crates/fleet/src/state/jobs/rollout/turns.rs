@@ -16,10 +16,11 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use decant_api::Migration;
-use decant_api::rollout::{Checks, Policy, StartRollout, State, Turn, Unmovable};
+use decant_api::rollout::{Checks, Policy, State, Turn, Unmovable};
 
 use super::calendar::Calendar;
 use super::pace;
+use super::start::Choice;
 use super::view::describe;
 use crate::planner::{Limits, Patch};
 use crate::state::hosts::record::{Probation, Setback};
@@ -41,10 +42,14 @@ const STALL_TIMEOUT_MS: u64 = 10 * 60_000;
 const MAX_DOUBLINGS: u32 = 8;
 
 impl Fleet {
-    /// Starts a rollout, unless the last one is still at work.
-    pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
-        let StartRollout { hosts, policy } = request;
-        self.check_no_rollout()?;
+    /// Starts a rollout of the chosen hosts, or of all if there are none. No other may be at work.
+    pub(super) fn begin_rollout(
+        &mut self,
+        choice: Choice,
+        policy: Policy,
+        now_ms: u64,
+    ) -> Result<(), Error> {
+        let Choice { hosts, left_out, retry_of } = choice;
         check_policy(&policy)?;
         self.check_host_steps(&policy, &hosts)?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
@@ -53,6 +58,7 @@ impl Fleet {
         let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
         let night = self.night_so_far(&hosts, now_ms);
+        let id = self.archive_rollout();
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|_| true) {
             self.amend(&name, |it| (it.rollout_step, it.turn, it.drain_start) = Default::default());
@@ -61,6 +67,8 @@ impl Fleet {
             self.end_consolidation(&name);
         }
         self.set_rollout(RolloutIntent {
+            id,
+            retry_of,
             has_install_hook: self.hooks.installs && policy.host_steps.is_none(),
             hosts,
             policy,
@@ -71,7 +79,7 @@ impl Fleet {
             relapses: 0,
             night,
             ended_servers: BTreeSet::new(),
-            skipped: skipped.into_iter().map(|name| (name, None)).collect(),
+            skipped: skipped.into_iter().map(|name| (name, None)).chain(left_out).collect(),
             patched_and_removed: BTreeSet::new(),
             has_check_hook: self.hooks.checks,
             has_gate_hook: self.hooks.gates,
@@ -220,6 +228,7 @@ impl Fleet {
         }
         let time_of_day_ms = self.time_of_day_ms();
         self.curfew = self.curfew_at(time_of_day_ms);
+        self.fitted_timeout_ms = self.fit_timeout_ms();
         for name in self.hosts_where(HostRecord::is_out) {
             // The last host may just have failed, and paused the rollout.
             let state = self.rollout_state().cloned().expect("there is a rollout");
@@ -264,6 +273,7 @@ impl Fleet {
                 _ => {}
             }
         }
+        orders.extend(self.advance_trials());
         // A host that has just returned changes what is expected of the next.
         self.curfew = self.curfew_at(time_of_day_ms);
         orders.extend(self.advance_installs());
@@ -392,6 +402,7 @@ impl Fleet {
 
     pub(super) fn is_every_turn_over(&self) -> bool {
         self.patch_statuses().all(|(_, _, patch)| patch == Patch::Done)
+            && self.canaries_on_trial() == 0
     }
 
     fn finish_if_done(&mut self) {
@@ -514,6 +525,7 @@ impl Fleet {
         Limits {
             max_unavailable: if rollout.state == State::Running && !is_held {
                 let canaries = Some(self.canaries_left()).filter(|&left| left > 0);
+                let canaries = canaries.map(|left| left.saturating_sub(self.canaries_on_trial()));
                 max_unavailable.into_iter().chain(canaries).min().unwrap_or(usize::MAX)
             } else {
                 0
@@ -522,6 +534,11 @@ impl Fleet {
             moves_out: moves_per_host,
             links_per_uplink: rollout.policy.links_per_uplink,
             headroom_mib: rollout.policy.headroom_mib.unwrap_or(0),
+            max_fill_percent: rollout.policy.max_fill_percent,
+            max_vcpu_percent: rollout.policy.max_vcpu_percent,
+            wanted_out: max_unavailable,
+            loads_canaries: self.loads_canaries(),
+            max_untried: self.max_untried(),
         }
     }
 
@@ -608,6 +625,10 @@ fn check_policy(policy: &Policy) -> Result<(), Error> {
         |it: &str| (1..=64).contains(&it.len()) && it.chars().all(|it| it.is_ascii_graphic());
     let complaint = match &policy.checks.kernel {
         _ if limits.contains(&Some(0)) => "with a limit of 0, no host could be patched",
+        _ if policy.max_fill_percent.is_some_and(|it| !(1..=100).contains(&it)) => {
+            "give a fill from 1% to 100%"
+        }
+        _ if policy.max_vcpu_percent == Some(0) => "give a ratio of vCPUs above 0",
         Some(kernel) if !is_release(kernel) => "give the kernel as `uname -r` prints it",
         None if policy.checks.skip_patched => "give the kernel by which patched hosts are known",
         _ => return Ok(()),

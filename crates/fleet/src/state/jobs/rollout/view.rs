@@ -26,6 +26,7 @@ impl Fleet {
         let hindered = |member: &Member| match &member.stage {
             Stage::Waiting { blockers } => Some(!blockers.is_empty()),
             Stage::Draining | Stage::Patching | Stage::Returning => Some(false),
+            Stage::Patched if member.waits_for.is_some() => Some(false),
             Stage::Patched | Stage::Failed { .. } => None,
         };
         let blocked = hosts.iter().filter_map(hindered).min() == Some(true)
@@ -36,12 +37,14 @@ impl Fleet {
             State::Paused { .. } if self.is_every_turn_over() => State::Running,
             state => state.clone(),
         };
-        let RolloutIntent { started_ms, ended_ms, failures, .. } = *rollout;
+        let RolloutIntent { id, retry_of, started_ms, ended_ms, failures, .. } = *rollout;
         let skipped = rollout.skipped.clone().into_iter();
         let canaries = || (self.canaries_left() > 0).then(|| "the canaries go first".into());
         let gate = || self.why_gate_is_shut().map(|why| format!("no host is taken out: {why}"));
         let curfew = Some(self.curfew).filter(|_| rollout.state == State::Running);
         Ok(Rollout {
+            id,
+            retry_of,
             expected_end_ms: (state == State::Running).then(|| self.expected_end_ms()).flatten(),
             state,
             policy: rollout.policy.clone(),
@@ -68,12 +71,7 @@ impl Fleet {
 
     /// See [`Member::is_kernel_unchanged`].
     pub(in crate::state) fn is_kernel_unchanged(&self, host: &HostRecord) -> bool {
-        let (policy, turn) = (self.policy(), &host.intent.turn);
-        host.intent.rollout_step == Some(RolloutStep::Patched)
-            && policy.reboot
-            && policy.checks.kernel.is_none()
-            && turn.kernel_before.is_some()
-            && turn.kernel_before == turn.kernel_after
+        host.is_patched() && host.intent.turn.has_kept_its_kernel(self.policy())
     }
 
     fn member(&self, name: &str, host: &HostRecord) -> Member {
@@ -96,6 +94,7 @@ impl Fleet {
             Stage::Draining if self.distrusts_patch() => {
                 Some("no VM is sent to a patched host while the patch may be bad".into())
             }
+            Stage::Patched => self.explain_trial(name, host),
             Stage::Draining => self.plan.blocked.get(name).and_then(|it| it.first()).map(describe),
             _ => None,
         };

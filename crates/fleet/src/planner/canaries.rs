@@ -1,0 +1,46 @@
+//! Chooses the few VMs under which a canary is judged.
+
+use super::capacity::{CapacityTable, VmToPlace};
+use super::snapshot::{Patch, Trust};
+use super::suitability::Strictness;
+
+/// A bad kernel costs no more VMs than this on each canary,
+const MAX_GUESTS: usize = 3;
+/// and no more than one in so many, unless that is none.
+const VMS_PER_GUEST: usize = 4;
+/// The smallest of so many VMs are chosen.
+const SHORTLIST: usize = 256;
+
+impl<'a> CapacityTable<'a> {
+    /// Reserves the smallest VMs that suit it for each canary that has none. They come from hosts
+    /// that are due if they can, since those VMs must move anyway.
+    pub(super) fn load_canaries(&mut self) {
+        let hosts = &self.snapshot.hosts;
+        let is_idle =
+            |&host: &usize| hosts[host].trust == Trust::Canary && hosts[host].vms().is_empty();
+        for canary in (0..hosts.len()).filter(is_idle) {
+            let sources = |patch| {
+                (0..hosts.len())
+                    .filter(move |&host| hosts[host].patch == patch && hosts[host].is_open())
+            };
+            let vms =
+                sources(Patch::Due).chain(sources(Patch::Done)).flat_map(|host| self.waiting(host));
+            let suits = |table: &Self, subject: VmToPlace<'a>| {
+                table.capacity(canary).free_mib >= subject.vm.mib()
+                    && table.check_host(subject, canary, Strictness::Any).is_ok()
+            };
+            let vms = vms.map(|subject| VmToPlace { is_for_canary: true, ..subject });
+            let mut vms =
+                Vec::from_iter(vms.filter(|&subject| suits(self, subject)).take(SHORTLIST));
+            let count = (vms.len() / VMS_PER_GUEST).clamp(1, MAX_GUESTS);
+            vms.sort_by_key(|subject| {
+                (hosts[subject.source()].patch != Patch::Due, subject.vm.mib())
+            });
+            for subject in vms {
+                if self.capacity(canary).reserved_in.len() < count && suits(self, subject) {
+                    self.reserve_move(subject, canary);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! A patched host is trusted only once it has stayed up under guests.
+//!
+//! Until then it is *on trial*, and after that it is *proven*. A canary is sent a few small VMs, and must
+//! carry them for `min_ready_ms` while it keeps passing its checks. Any other host is proven soon after its
+//! first guest runs, and only a few times as many are on trial under guests as are proven. So a kernel that
+//! crashes under guests costs the canary's few; and one that crashes only on other hardware, a small wave's.
+//!
+//! Only the proof is stored. A new leader times each trial afresh. [`super::relapses`] sees the crashes.
+
+use std::collections::BTreeMap;
+
+use decant_api::VmState;
+use decant_api::agent::boot_of;
+use decant_api::rollout::{Checks, State};
+
+use super::checks::INTERVAL_MS;
+use crate::planner::Trust;
+use crate::state::{Fleet, HostRecord, Order, RolloutStep};
+
+/// How long a host that is no canary must carry guests, unless a canary's time is shorter.
+const PROOF_MS: u64 = 20_000;
+/// So many hosts may be on trial under guests for each that is proven.
+const GROWTH: usize = 8;
+
+/// The trials that this leader is timing, by the hosts' names.
+#[derive(Debug, Default)]
+pub(in crate::state) struct Trials(BTreeMap<String, Trial>);
+
+#[derive(Debug, Default)]
+struct Trial {
+    /// Since when the host has been seen well, and whether it had guests then.
+    since: Option<(u64, bool)>,
+    /// When a VM was first sent to it.
+    sent_ms: Option<u64>,
+    /// Whether a canary has answered this leader.
+    has_answered: bool,
+}
+
+/// What a canary's trial needs next.
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    Wait,
+    Check,
+    Proven,
+    Failed(String),
+}
+
+/// What is seen of a host on trial.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    now_ms: u64,
+    is_reachable: bool,
+    /// Its agent vouches for what runs there.
+    is_idle: bool,
+    has_guests: bool,
+    is_receiving: bool,
+    /// The planner would send it VMs.
+    may_load: bool,
+}
+
+impl Trials {
+    /// Notes that a move to a host has been ordered.
+    pub fn note_move(&mut self, destination: &str, now_ms: u64) {
+        if let Some(trial) = self.0.get_mut(destination) {
+            trial.sent_ms.get_or_insert(now_ms);
+        }
+    }
+}
+
+impl Trial {
+    /// For how long the host has been well. That starts again with its first guest.
+    fn time(&mut self, Seen { now_ms, has_guests, .. }: Seen) -> u64 {
+        let since = self.since.filter(|&(_, had_guests)| had_guests || !has_guests);
+        now_ms.saturating_sub(self.since.insert(since.unwrap_or((now_ms, has_guests))).0)
+    }
+
+    fn is_loaded(&self) -> bool {
+        self.since.is_some_and(|(_, had_guests)| had_guests)
+    }
+
+    fn proves_other_host(&mut self, seen: Seen, checks: &Checks) -> bool {
+        if !(seen.is_reachable && seen.has_guests) {
+            self.since = None;
+            return false;
+        }
+        self.time(seen) >= PROOF_MS.min(checks.min_ready_ms)
+    }
+
+    /// `result` is that of a check which has just ended, and `due_ms` is when the next is due.
+    fn judge_canary(
+        &mut self,
+        seen: Seen,
+        checks: &Checks,
+        result: Option<Option<String>>,
+        due_ms: u64,
+    ) -> Verdict {
+        let unhealthy = |why: &str| {
+            Verdict::Failed(format!("it passed its checks, and did not stay healthy: {why}"))
+        };
+        if !seen.is_reachable {
+            return if self.has_answered {
+                unhealthy("its agent does not answer")
+            } else {
+                Verdict::Wait
+            };
+        } else if let Some(Some(why)) = &result {
+            return unhealthy(why);
+        }
+        self.has_answered = true;
+        let has_missed_a_check = !seen.is_idle && seen.now_ms >= due_ms + INTERVAL_MS;
+        if has_missed_a_check || !(seen.may_load || seen.has_guests || self.is_loaded()) {
+            self.since = None;
+        }
+        let well_ms = self.time(seen);
+        // A canary for which no VM is suited is judged empty.
+        let awaits_guests = self.sent_ms.filter(|_| !self.is_loaded());
+        match awaits_guests {
+            Some(sent_ms)
+                if !seen.is_receiving
+                    && seen.may_load
+                    && seen.now_ms >= sent_ms + checks.timeout_ms =>
+            {
+                Verdict::Failed(
+                    "no move to it has worked since its patch; `decant report` says why".into(),
+                )
+            }
+            None if result.is_some()
+                && well_ms >= checks.min_ready_ms
+                && (seen.may_load || self.is_loaded()) =>
+            {
+                Verdict::Proven
+            }
+            _ if seen.is_idle && result.is_none() && seen.now_ms >= due_ms => Verdict::Check,
+            _ => Verdict::Wait,
+        }
+    }
+}
+
+impl Fleet {
+    /// How many more canaries must be proven before the other hosts may be taken out.
+    pub fn canaries_left(&self) -> usize {
+        let wanted = self.policy().checks.canaries;
+        let is_done =
+            |host: &&HostRecord| host.is_patched() && (host.is_proven() || !self.is_rolling());
+        wanted - self.hosts.values().filter(is_done).take(wanted).count()
+    }
+
+    /// How many canaries are back from their patch, and not yet proven.
+    pub(crate) fn canaries_on_trial(&self) -> usize {
+        self.trials
+            .0
+            .keys()
+            .filter_map(|name| self.hosts.get(name))
+            .filter(|host| self.trust(host) == Trust::Canary)
+            .count()
+    }
+
+    fn has_trials(&self) -> bool {
+        self.is_rolling() && self.policy().checks.canaries > 0
+    }
+
+    pub(in crate::state) fn trust(&self, host: &HostRecord) -> Trust {
+        match host.is_patched() && !host.is_proven() && self.has_trials() {
+            true if host.intent.turn.is_canary => Trust::Canary,
+            true if host.occupancy.vms().is_empty() => Trust::Untried,
+            _ => Trust::Full,
+        }
+    }
+
+    pub(super) fn loads_canaries(&self) -> bool {
+        self.rollout_state() == Some(&State::Running) && !self.distrusts_patch()
+    }
+
+    /// See [`Limits::max_untried`](crate::planner::Limits::max_untried).
+    pub(super) fn max_untried(&self) -> usize {
+        let on_trial = self.trials.0.keys().filter_map(|name| self.hosts.get(name));
+        let loaded = on_trial.filter(|host| !host.occupancy.vms().is_empty()).count();
+        let proven =
+            self.hosts.values().filter(|host| host.is_proven()).take(self.trials.0.len()).count();
+        (GROWTH * proven.max(1)).saturating_sub(loaded)
+    }
+
+    pub(super) fn advance_trials(&mut self) -> Vec<Order> {
+        let mut earlier = std::mem::take(&mut self.trials.0);
+        if !self.has_trials() {
+            return Vec::new();
+        }
+        let (checks, mut orders) = (self.policy().checks.clone(), Vec::new());
+        for name in self.hosts_where(|host| host.is_patched() && !host.is_proven()) {
+            let mut trial = earlier.remove(&name).unwrap_or_default();
+            let (seen, now_ms) = (self.see(&self.hosts[&name]), self.now_ms);
+            let HostRecord { intent, probation, .. } = self.host_mut(&name);
+            let verdict = if intent.turn.is_canary {
+                let result = probation.result.take().map(|(_, failure)| failure);
+                if result.is_some() {
+                    probation.next_ms = now_ms + INTERVAL_MS.min(checks.min_ready_ms / 4);
+                }
+                let due_ms =
+                    if probation.is_checking { u64::MAX - INTERVAL_MS } else { probation.next_ms };
+                trial.judge_canary(seen, &checks, result, due_ms)
+            } else if trial.proves_other_host(seen, &checks) {
+                Verdict::Proven
+            } else {
+                Verdict::Wait
+            };
+            match verdict {
+                Verdict::Proven => {
+                    let proven_ms = Some(self.time_of_day_ms());
+                    self.amend(&name, |intent| intent.turn.proven_ms = proven_ms);
+                    continue;
+                }
+                Verdict::Failed(why) => {
+                    self.fail_relapsed(&name, &why);
+                    continue;
+                }
+                Verdict::Check => {
+                    let hook = self.has_check_hook();
+                    let host = self.host_mut(&name);
+                    host.probation.is_checking = true;
+                    let boot = boot_of(host.boot_id().unwrap_or_default()).into();
+                    orders.push(Order::Check {
+                        host: name.clone(),
+                        boot,
+                        doctor: checks.doctor,
+                        hook,
+                    });
+                }
+                Verdict::Wait => {}
+            }
+            self.trials.0.insert(name, trial);
+        }
+        orders
+    }
+
+    fn see(&self, host: &HostRecord) -> Seen {
+        Seen {
+            now_ms: self.now_ms,
+            is_reachable: host.reachable,
+            is_idle: host.report.as_ref().is_some_and(|report| report.watermark.busy == 0),
+            has_guests: host.live_copies().any(|vm| vm.state == VmState::Running),
+            is_receiving: host.is_in_motion(),
+            may_load: self.loads_canaries(),
+        }
+    }
+
+    /// What a canary on trial waits for.
+    pub(super) fn explain_trial(&self, name: &str, host: &HostRecord) -> Option<String> {
+        let trial = self.trials.0.get(name).filter(|_| self.trust(host) == Trust::Canary)?;
+        Some(
+            match (trial.is_loaded(), trial.sent_ms) {
+                (true, _) => "as a canary, it must stay up under a few guests",
+                (false, Some(_)) => "as a canary, it is being sent a few guests",
+                (false, None) if self.loads_canaries() => {
+                    "as a canary, it must stay up; no VM can be sent to it"
+                }
+                (false, None) => "as a canary, it gets a few guests once the rollout goes on",
+            }
+            .into(),
+        )
+    }
+}
+
+impl HostRecord {
+    fn is_proven(&self) -> bool {
+        self.intent.rollout_step == Some(RolloutStep::Patched)
+            && self.intent.turn.proven_ms.is_some()
+    }
+}
