@@ -51,6 +51,9 @@ const TRIAL_REST: Duration = Duration::from_secs(8);
 const MAX_UNDERUSE: Duration = Duration::from_millis(300);
 const FULL_RATE: f64 = 0.88;
 
+/// A path that was found slow reports no rate once its sender has limited this many more samples than it.
+const UNFILLED_SAMPLES: u8 = 8;
+
 /// Two fast paths count as equal if one's rate is at least this share of the other's. A busy host
 /// can lower a reading that far.
 const SAME_LINK: f64 = 0.6;
@@ -115,6 +118,8 @@ pub struct Path {
     needs_trial: bool,
     /// The latest sample was far below the trial's rate.
     is_lagging: bool,
+    /// By how many the recent samples that the sender limited outnumber the others.
+    unfilled_samples: u8,
     /// The time for which it has left the link partly idle, less the time for which it has filled it.
     underuse: Duration,
     read_at: Instant,
@@ -146,6 +151,7 @@ impl Path {
             verdict: None,
             needs_trial: true,
             is_lagging: false,
+            unfilled_samples: 0,
             underuse: Duration::ZERO,
             read_at: now,
             trial: None,
@@ -185,6 +191,10 @@ impl Path {
         self.acked_bytes += bytes;
         let Some(sample) = self.estimator.on_ack(bytes, now) else { return false };
         self.is_lagging &= !sample.is_app_limited;
+        self.unfilled_samples = match sample.is_app_limited {
+            true => (self.unfilled_samples + 1).min(2 * UNFILLED_SAMPLES),
+            false => self.unfilled_samples.saturating_sub(1),
+        };
         if let Some(trial) = &mut self.trial {
             trial.on_sample(sample, now);
         }
@@ -233,7 +243,7 @@ impl Path {
             });
         self.judged = (now, if agrees { MAX_RETRIAL.min(2 * self.judged.1) } else { MIN_RETRIAL });
         (self.needs_trial, self.is_lagging, self.trial) = (false, false, None);
-        self.underuse = Duration::ZERO;
+        (self.underuse, self.unfilled_samples) = (Duration::ZERO, 0);
         tracing::debug!(?verdict, "judged a path");
     }
 
@@ -373,6 +383,13 @@ impl Path {
             None | Some(Verdict { bottleneck: Bottleneck::Sender, .. }) => None,
             Some(verdict) => verdict.rate.or(self.estimator.measured()),
         }
+    }
+
+    /// Whether the path was found slow, and its sender has not filled it lately. A stall of either host
+    /// looks like a slow path, and only a sender that fills the path gets it another trial.
+    pub fn is_doubted(&self) -> bool {
+        self.verdict.is_some_and(|verdict| verdict.bottleneck == Bottleneck::Remote)
+            && self.unfilled_samples >= UNFILLED_SAMPLES
     }
 
     /// Bytes a second that the path carried in its trial, whatever the bottleneck was.

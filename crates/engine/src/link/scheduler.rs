@@ -403,6 +403,8 @@ impl Scheduler {
         let to = self.flows[&id].to;
         self.set_sockets_full(id, false, now);
         self.flow(id).queues = SocketQueues::default();
+        // No reading may follow on this path, and the others count its queue as theirs.
+        self.add_up_queues(id);
         if self.on_path(to).all(|flow| flow.id == id || !flow.is_sending(IDLE_LINK, now)) {
             self.path(id).on_reading(None, now);
             self.path(id).on_advice(Advice::default(), now);
@@ -427,15 +429,17 @@ impl Scheduler {
         flow.was_crowded =
             flow.is_converging && is_crowded.is_some_and(|it| it || flow.was_crowded);
         let to = flow.to;
-        self.path(id).queues = SocketQueues {
-            qdisc: self.on_path(to).map(|flow| flow.queues.qdisc).sum(),
-            unacknowledged: self.on_path(to).map(|flow| flow.queues.unacknowledged).sum(),
-        };
+        self.add_up_queues(id);
         let bottleneck = self.bottleneck(to, now);
         if let Some(bottleneck) = bottleneck.filter(|_| self.is_alone(to, now)) {
             self.path(id).on_reading_alone(bottleneck, now);
         }
         self.path(id).on_reading(bottleneck, now);
+    }
+
+    fn add_up_queues(&mut self, id: FlowId) {
+        let queues = self.on_path(self.flows[&id].to).map(|flow| flow.queues);
+        self.path(id).queues = queues.fold(SocketQueues::default(), std::ops::Add::add);
     }
 
     fn update_pacing(&mut self, id: FlowId, now: Instant) {
@@ -569,6 +573,9 @@ impl Scheduler {
     /// highest of their rates, unless those are so far apart that a trial must have been wrong.
     pub fn rate(&self, id: FlowId) -> Option<f64> {
         let (path, rate) = (self.path_of(id), self.path_of(id).rate()?);
+        if path.is_doubted() {
+            return None;
+        }
         let peers = self.paths.values().filter(|it| path.is_as_fast_as(it));
         Some(peers.filter_map(Path::rate).fold(rate, f64::max))
     }

@@ -1,6 +1,10 @@
 //! Which of one source's moves has the link.
 
+use std::time::{Duration, Instant};
+
 use super::*;
+use crate::link::SocketQueues;
+use crate::link::scheduler::Scheduler;
 
 /// The source of `workloads/large/host-uneven.toml`, with a move to each of its destinations.
 fn uneven(duration: f64) -> Scenario {
@@ -68,6 +72,38 @@ fn a_sender_that_cannot_fill_a_path_reports_no_rate_until_it_can() {
     let [ours] = run(&fleet(&[25.0, 8.0], 2.0, vec![slow]));
     assert!(ours.readings.iter().all(|&(time, _, rate)| time > 1.0 || rate.is_none()));
     assert_above(ours.path_rates(1.5..2.0).0, 0.95 * 8.0);
+}
+
+#[test]
+fn a_path_whose_trial_met_a_stall_is_not_called_slow_while_its_sender_cannot_fill_it() {
+    let short_of_cores = Move { sender_gbit: Steps::new(12.0), ..Move::to(1) };
+    let mut scenario = fleet(&[25.0, 25.0], 1.0, vec![short_of_cores]);
+    scenario.hosts[1].gbit = Steps::new(4.0).then(0.15, 25.0);
+    let [ours] = run(&scenario);
+    assert_below(ours.path_rates(0.12..0.15).1, 5.0);
+    assert!(ours.readings.iter().all(|&(time, _, rate)| time < 0.4 || rate.is_none()));
+}
+
+#[test]
+fn a_move_that_is_cancelled_leaves_no_queue_that_others_would_take_for_time_to_compress() {
+    let start = Instant::now();
+    let mut scheduler = Scheduler::new(None, start);
+    let flows = [1, 2].map(|host| scheduler.open([10, 0, 0, host].into(), None, start));
+    let (mut now, full) = (start, SocketQueues { qdisc: 16 << 20, unacknowledged: 16 << 20 });
+    // Each path fills the link in its trial.
+    for flow in [flows[0], flows[1]] {
+        scheduler.on_socket_queues(flows[0], SocketQueues::default(), now);
+        now += Duration::from_millis(20);
+        for _ in 0..1000 {
+            now += Duration::from_micros(200);
+            scheduler.on_ready(flow, 512 << 10, now);
+            scheduler.on_socket_queues(flow, full, now);
+            scheduler.on_ack(flow, 512 << 10, now);
+        }
+    }
+    assert!(scheduler.slack(flows[0], 0, now) > Duration::from_millis(5));
+    scheduler.close(flows[1], now);
+    assert_eq!(scheduler.slack(flows[0], 0, now), Duration::ZERO);
 }
 
 #[test]
