@@ -11,7 +11,7 @@ use std::{env, fs};
 use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 use decant_memory::widelz_variants;
 use decant_protocol::PAGE_BYTES;
-use decant_protocol::compression::{Compressor, Decompressor, Level};
+use decant_protocol::compression::{Codec, Compressor, Decompressor, Level};
 
 const FRAME_PAGES: usize = 128;
 const FRAMES: usize = 32;
@@ -31,7 +31,9 @@ fn levels(criterion: &mut Criterion) {
     let bytes: usize = frames.iter().map(Vec::len).sum();
     group.throughput(Throughput::Bytes(bytes as u64));
     for level in Level::all() {
-        for variant in widelz_variants().take(if level == Level::Zstd { 1 } else { usize::MAX }) {
+        for variant in
+            widelz_variants().take(if level.codec() == Codec::Zstd { 1 } else { usize::MAX })
+        {
             let (mut compressor, mut decompressor) =
                 (Compressor::new(variant), Decompressor::new(variant));
             let compress = |frame: &Vec<u8>| Some(compressor.compress(level, frame)?.to_vec());
@@ -43,7 +45,7 @@ fn levels(criterion: &mut Criterion) {
                 .sum();
             let name = match level {
                 Level::WideLz(effort) => format!("{effort:?} in {}", variant.name()),
-                Level::Zstd => "Zstandard".into(),
+                Level::Zstd(level) => format!("Zstandard {level}"),
             };
             println!("{name} leaves {:.3}", sent as f64 / bytes as f64);
             group.bench_function(format!("compress, {name}"), |bencher| {

@@ -1,11 +1,15 @@
-//! Keeps the engine's threads to the CPUs that the operator allows, and times them there.
+//! Keeps the engine's threads to the CPUs that the operator allows, and finds out how many of those are idle.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use decant_memory::idle_time;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Error;
+
+/// Idle cores are counted no more often than this. The kernel counts in ticks of 10 ms.
+const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// `None` is any CPU.
 pub struct Cpus(Option<CpuSet>);
@@ -36,9 +40,40 @@ impl Cpus {
     }
 }
 
-/// The CPU time of all the agent's threads so far.
-pub fn process_cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
+/// The CPU time of the calling thread so far.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+/// Counts the idle cores among those that the thread which made it could use.
+pub struct IdleMeter {
+    cpus: CpuSet,
+    read_at: Instant,
+    /// Their idle time by then, unless the kernel does not tell.
+    idle: Option<Duration>,
+}
+
+/// How many cores were idle on average, over some time that has just ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Idle {
+    pub cores: f64,
+    pub over: Duration,
+}
+
+impl IdleMeter {
+    pub fn new() -> Self {
+        let cpus = sched_getaffinity(None).unwrap_or_default();
+        Self { idle: idle_time(&cpus), cpus, read_at: Instant::now() }
+    }
+
+    /// Gives the time since the last answer, once that is long enough.
+    pub fn read(&mut self) -> Option<Idle> {
+        let over = Some(self.read_at.elapsed()).filter(|&time| time >= IDLE_INTERVAL)?;
+        self.read_at += over;
+        let before = std::mem::replace(&mut self.idle, idle_time(&self.cpus))?;
+        // A CPU that goes offline takes its time with it.
+        Some(Idle { cores: self.idle?.checked_sub(before)?.div_duration_f64(over), over })
+    }
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ use crate::cpus::Cpus;
 use crate::link::Link;
 use crate::moves::Cancel;
 use crate::record::{self, Record};
+use crate::worker_pool::WorkerPool;
 use crate::{Error, Guest, Move, net};
 
 /// An engine's configuration.
@@ -52,6 +53,7 @@ pub struct Host {
     pub dropped_callers: Arc<AtomicUsize>,
     pub link: Link,
     pub cpus: Cpus,
+    pub workers: Arc<WorkerPool>,
     /// See [`Engine::guard_with`](crate::Engine::guard_with).
     pub guard_arguments: OnceLock<Vec<OsString>>,
     /// See [`Engine::force_large_frames`](crate::Engine::force_large_frames).
@@ -68,9 +70,11 @@ impl Host {
         if decant_memory::fastest_widelz().name() == Portable::NAME {
             format.offers.remove(WIDELZ_CLASSES);
         }
+        let cpus = Cpus::new(&settings.cpus)?;
         Ok(Self {
             format: if settings.compression { format } else { format.without_compression() },
-            cpus: Cpus::new(&settings.cpus)?,
+            workers: cpus.confine(WorkerPool::new),
+            cpus,
             link: Link::new(settings.bandwidth),
             settings,
             listener,

@@ -76,7 +76,7 @@ pub use lock::lock_own_memory;
 pub use mapping::Mapping;
 pub use pagemap::Residence;
 pub use peer::peer_groups;
-pub use procfs::corrupted_kib;
+pub use procfs::{Usage, corrupted_kib, idle_time};
 pub use ram::Ram;
 pub use realtime::make_thread_realtime;
 pub use region::Region;

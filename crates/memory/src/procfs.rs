@@ -3,7 +3,10 @@
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 use std::{fs, io};
+
+use rustix::thread::CpuSet;
 
 use crate::Region;
 
@@ -43,10 +46,43 @@ pub fn corrupted_kib() -> u64 {
     size.and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
-/// How many minor page faults the threads of a process have taken. KVM's count as its vCPUs'.
-pub(crate) fn minor_faults(pid: i32) -> Option<u64> {
+/// For how long nothing on this host has wanted `cpus`, in all. Time that a hypervisor took counts too.
+pub fn idle_time(cpus: &CpuSet) -> Option<Duration> {
+    let (stat, mut ticks) = (fs::read_to_string("/proc/stat").ok()?, None);
+    for line in stat.lines().skip(1).map_while(|line| line.strip_prefix("cpu")) {
+        let fields = Vec::from_iter(line.split(' ').map_while(|it| it.parse::<u64>().ok()));
+        let [cpu, _, _, _, idle, iowait, _, _, steal, ..] = fields[..] else { return None };
+        if usize::try_from(cpu).is_ok_and(|cpu| cpu < CpuSet::MAX_CPU && cpus.is_set(cpu)) {
+            *ticks.get_or_insert(0) += idle + iowait + steal;
+        }
+    }
+    ticks.map(of_ticks)
+}
+
+/// What the threads of a process have used so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// Minor page faults. KVM's count as its vCPUs'.
+    pub faults: u64,
+    /// CPU time in the process's own code, and in its guest's.
+    pub own_time: Duration,
+    /// CPU time in this host's kernel, as for a fault.
+    pub kernel_time: Duration,
+}
+
+pub(crate) fn usage(pid: i32) -> Option<Usage> {
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(7)?.parse().ok()
+    let stat = String::from_utf8_lossy(&stat);
+    let field = |place| stat.rsplit_once(") ")?.1.split(' ').nth(place)?.parse().ok();
+    Some(Usage {
+        faults: field(7)?,
+        own_time: of_ticks(field(11)?),
+        kernel_time: of_ticks(field(12)?),
+    })
+}
+
+fn of_ticks(ticks: u64) -> Duration {
+    Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())
 }
 
 /// The mappings of a `process` (a pidfd), one a line, in order of address.

@@ -17,7 +17,7 @@ use decant_sabotage::Sabotage;
 
 use crate::pagemap::{Pagemap, Query};
 use crate::process::Process;
-use crate::procfs::{self, Origin};
+use crate::procfs::{self, Origin, Usage};
 use crate::region::{self, Piece};
 use crate::userfault::Mode;
 use crate::view::Mapped;
@@ -111,9 +111,9 @@ impl Tracker {
         Ok(unwritten)
     }
 
-    /// How many page faults the VMM has taken in its life, or `None` if it has exited.
-    pub fn faults(&self) -> Option<u64> {
-        procfs::minor_faults(self.pid)
+    /// What the VMM has used in its life, or `None` if it has exited.
+    pub fn usage(&self) -> Option<Usage> {
+        procfs::usage(self.pid)
     }
 
     /// Without `UFFD_FEATURE_WP_UNPOPULATED`, an anonymous page with no entry cannot be protected, and

@@ -76,6 +76,7 @@ impl Format {
                     frame::TLS_INTEGRITY,
                     crate::pages::LARGE_FRAMES,
                     message::RESERVATIONS,
+                    message::IDLE_CORES,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))

@@ -25,6 +25,9 @@ pub const SHARING: &str = "sharing";
 /// The feature that lets one migration have a link to itself, by [`Claim`] and [`Grant`].
 pub const RESERVATIONS: &str = "reservations";
 
+/// The feature by which a destination tells its [idle cores](ToSource::IdleCores).
+pub const IDLE_CORES: &str = "idle-cores";
+
 /// The feature by which a source asks for a guest that its destination cannot resume.
 pub const GIVE_BACK: &str = "give-back";
 
@@ -96,6 +99,9 @@ pub enum ToSource {
     },
     /// With [`RESERVATIONS`]: as `PongWith`, while the destination's link is offered or reserved.
     PongWithGrant(Advice, Grant),
+    /// With [`IDLE_CORES`]: how many of the destination's cores have been idle lately, in hundredths. It
+    /// follows a pong every 50 ms, once Zstandard has been used.
+    IdleCores(u32),
 }
 
 /// One migration's part in reserving a host's link for a pause.

@@ -140,6 +140,7 @@ fn messages() {
             ..Advice::of_pong(true)
         }),
         ToSource::PongWithGrant(Advice::default(), message::Grant::Offered),
+        ToSource::IdleCores(250),
     ];
     assert_messages("to-source", &to_source);
 }

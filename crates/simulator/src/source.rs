@@ -403,7 +403,7 @@ impl Agent {
                     env.send(socket, Side::Source, Packet::Pages(answer));
                 }
             }
-            Some(PageEvent::Rtt(..)) | None => {}
+            Some(PageEvent::Rtt(..) | PageEvent::IdleCores(_)) | None => {}
         }
     }
 

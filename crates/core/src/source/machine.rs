@@ -104,6 +104,8 @@ pub enum PageEvent {
     Fetch(Page),
     /// An RTT sample, and how the destination wants its link used.
     Rtt(Duration, Advice, Option<Grant>),
+    /// See [`ToSource::IdleCores`].
+    IdleCores(u32),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -400,6 +402,7 @@ impl Source {
             ToSource::Invitation { .. } => {
                 return Err(Malformed::Invalid("it invites a stream out of turn"));
             }
+            ToSource::IdleCores(hundredths) => return Ok(Some(PageEvent::IdleCores(hundredths))),
             ToSource::UrgentStalled => pool.on_urgent_stalled(),
             ToSource::Finals(words) => self.sessions.on_finals(
                 PageSet::from_words(self.pages, words)

@@ -23,6 +23,7 @@ use super::machine::Machine;
 use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
 use super::stage::{self, Publish, Stage};
+use crate::cpus::IdleMeter;
 use crate::{Guest, Move, priority};
 
 /// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
@@ -64,6 +65,8 @@ pub struct Arrival {
     pub waits: Mutex<Waits>,
     /// Those that are idle. Streams share them, so that few are needed and those stay in cache.
     pub decompressors: Mutex<Vec<Decompressor>>,
+    /// Made with the first frame of Zstandard, which alone takes more time to decode than it saves.
+    pub idle_meter: OnceLock<Mutex<IdleMeter>>,
     pub load: Arc<Mutex<Load>>,
     fetches: Mutex<Fetches>,
     guest: Guest,
@@ -95,6 +98,7 @@ impl Arrival {
             fetches: Mutex::default(),
             guest,
             decompressors: Mutex::default(),
+            idle_meter: OnceLock::new(),
             soon,
             later,
             prealloc: Mutex::default(),

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use decant_core::destination::ConnectionId;
 use decant_core::timeout;
+use decant_protocol::cast::{floor, narrow};
 use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::delta::Hasher;
 use decant_protocol::frame::{Header, Kind, Malformed};
@@ -21,6 +22,7 @@ use super::arrival::Arrival;
 use super::machine::Machine;
 use super::relay::Relay;
 use super::stage;
+use crate::cpus::IdleMeter;
 use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{Move, priority};
@@ -52,6 +54,8 @@ pub struct Incoming {
     hasher: Option<Hasher>,
     /// Whether the source knows [`message::RESERVATIONS`].
     takes_grants: bool,
+    /// Whether it knows [`message::IDLE_CORES`].
+    takes_idle_cores: bool,
 }
 
 impl Incoming {
@@ -72,6 +76,7 @@ impl Incoming {
             invitation,
             hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
             takes_grants: hello.format.features().contains(message::RESERVATIONS),
+            takes_idle_cores: hello.format.features().contains(message::IDLE_CORES),
         })
     }
 
@@ -169,6 +174,14 @@ impl Incoming {
                 (Some(advice), None) => ToSource::PongWith(advice),
                 (None, _) => ToSource::Pong { has_arrivals: self.link.has_arrivals() },
             });
+            self.tell_idle_cores(sender);
+        }
+    }
+
+    fn tell_idle_cores(&self, sender: &Sender) {
+        let arrival = self.arrival().filter(|_| self.takes_idle_cores);
+        if let Some(idle) = arrival.and_then(|arrival| arrival.idle_meter.get()?.lock().read()) {
+            sender.tell(&ToSource::IdleCores(narrow(floor(idle.cores * 100.0))));
         }
     }
 
@@ -179,6 +192,9 @@ impl Incoming {
         body: &[u8],
     ) -> Result<(), Malformed> {
         let Some(arrival) = self.arrival() else { return Ok(()) };
+        if codec == Codec::Zstd {
+            arrival.idle_meter.get_or_init(|| IdleMeter::new().into());
+        }
         let idle = arrival.decompressors.lock().pop();
         let mut decompressor =
             idle.unwrap_or_else(|| Decompressor::new(decant_memory::fastest_widelz()));

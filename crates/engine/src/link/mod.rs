@@ -167,20 +167,27 @@ impl Link {
 
 impl Flow {
     /// Blocks until the scheduler and the pacer let a frame of `bytes` be written. Any number of
-    /// threads may call it.
-    pub fn await_turn(&self, bytes: usize) {
-        self.take_turn(bytes, Duration::MAX, || self.is_session_closed.load(Relaxed));
+    /// threads may call it. If the frame cannot go at once, `around` is given the wait to run.
+    pub fn await_turn(&self, bytes: usize, around: impl FnOnce(&dyn Fn())) {
+        if !self.is_ready(bytes) {
+            around(&|| {
+                self.take_turn(bytes, Duration::MAX, || self.is_session_closed.load(Relaxed))
+            });
+        }
     }
 
     /// The same for a frame of a relayed stream, which waits no longer once that `is_closed`.
     pub fn await_relayed_turn(&self, bytes: usize, is_closed: impl Fn() -> bool) {
-        self.take_turn(bytes, MAX_RELAYED_HOLD, is_closed);
+        if !self.is_ready(bytes) {
+            self.take_turn(bytes, MAX_RELAYED_HOLD, is_closed);
+        }
+    }
+
+    fn is_ready(&self, bytes: usize) -> bool {
+        self.with(|scheduler, now| scheduler.on_ready(self.id, bytes, now))
     }
 
     fn take_turn(&self, bytes: usize, max_hold: Duration, is_closed: impl Fn() -> bool) {
-        if self.with(|scheduler, now| scheduler.on_ready(self.id, bytes, now)) {
-            return;
-        }
         // Lower the timer slack: the default of 50 µs is half the gap between two paced frames.
         _ = rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000));
         let (_next_in_line, began) = (self.next_in_line.lock(), Instant::now());

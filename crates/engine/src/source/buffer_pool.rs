@@ -1,5 +1,5 @@
-//! The frames' buffers, which all of a host's outgoing moves share. A set takes 3 MiB, and a drain of
-//! small VMs may have 200 workers. See journal/agent-memory.md.
+//! The frames' buffers, which all of a host's outgoing moves share. A set takes 3 MiB, and each of a
+//! drain's moves may have frames that wait for the link. See journal/agent-memory.md.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,8 +9,8 @@ use decant_protocol::pages::Builder;
 
 use crate::spares::{Shared, Spares};
 
-/// Enough for all the workers of the move that has the link, and for a few frames of others that wait.
-const PLENTY: usize = 24;
+/// Enough for the frames of moves that have just lost the link, beside those of the workers that run.
+const WAITING: usize = 20;
 
 /// What a worker needs to send a frame.
 pub struct Buffers {
@@ -33,8 +33,8 @@ impl BufferPool {
 
     /// Whether a move should make do with the workers that have buffers. Nobody waits for one, since
     /// they may all hold frames that wait for the link.
-    pub fn is_short(&self) -> bool {
-        self.lent.load(Relaxed) >= PLENTY
+    pub fn is_short(&self, running_workers: usize) -> bool {
+        self.lent.load(Relaxed) >= running_workers + WAITING
     }
 
     pub fn take(&self) -> Buffers {
@@ -60,12 +60,12 @@ mod tests {
         let pool = BufferPool::default();
         for _ in 0..3 {
             let mut lent = Vec::new();
-            while !pool.is_short() {
+            while !pool.is_short(4) {
                 lent.push(pool.take());
             }
             lent.push(pool.take());
             lent.into_iter().for_each(|it| pool.give_back(it));
-            assert_eq!((pool.is_short(), pool.idle.count()), (false, PLENTY + 1));
+            assert_eq!((pool.is_short(4), pool.idle.count()), (false, 4 + WAITING + 1));
         }
     }
 }

@@ -13,12 +13,25 @@ use decant_protocol::compression::Level;
 use decant_protocol::compression::widelz::Effort;
 use decant_protocol::pages::MAX_DATA_PAGES;
 
+use crate::worker_pool::Supply;
+
 /// Of a frame that can be compressed.
 pub const MAX_FRAME_BYTES: usize = MAX_DATA_PAGES as usize * PAGE_BYTES;
 
 /// About how many frames the choice remembers. The queues are read only every 20 or so on a fast link,
 /// and levels that followed each reading would swing between the strongest and none.
 const MEMORY: u32 = 64;
+
+/// Up to this level a codec takes less CPU time than the bytes that it saves would, on either host.
+const CHEAPEST: Level = Level::WideLz(Effort::Low);
+
+/// Sockets hold only a few milliseconds, however many cores are idle. So a backlog counts up to this many
+/// times over while the workers use only that part of their cores.
+const MAX_GAIN: f64 = 4.0;
+
+/// While the destination has this many idle cores, the share of Zstandard grows by a step at each count.
+const SPARE_CORES_THERE: f64 = 0.5;
+const ZSTD_STEP: f64 = 0.125;
 
 /// The queues ahead of a frame, each as the time that the link takes for it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,9 +45,15 @@ pub struct Queues {
 pub struct CodecChoice {
     /// The levels that both hosts have, fastest first.
     ladder: Vec<Level>,
+    /// What the two hosts' cores allowed the latest frame.
+    strongest: Level,
     /// A moving average.
     backlog: Duration,
     frames_since_level: u32,
+    /// The share of the frames that the destination has cores to decode with Zstandard, and how far the
+    /// next one has been earned.
+    zstd_share: f64,
+    zstd_credit: f64,
 }
 
 impl CodecChoice {
@@ -42,20 +61,42 @@ impl CodecChoice {
     pub fn new(features: &BTreeSet<String>) -> Self {
         let ladder = Vec::from_iter(Level::all().filter(|it| it.is_agreed(features)));
         let backlog = ladder.first().map(|&it| backlog_for(it, MAX_FRAME_BYTES));
-        Self { ladder, backlog: backlog.unwrap_or_default(), frames_since_level: MEMORY }
+        Self {
+            ladder,
+            strongest: CHEAPEST,
+            backlog: backlog.unwrap_or_default(),
+            frames_since_level: MEMORY,
+            zstd_share: 1.0,
+            zstd_credit: 0.0,
+        }
     }
 
     /// The level for a frame that looks compressible.
-    pub fn choose(&mut self, body_bytes: usize, queues: Queues) -> Option<Level> {
+    pub fn choose(&mut self, body_bytes: usize, queues: Queues, cores: Supply) -> Option<Level> {
+        self.zstd_credit = self.zstd_credit.fract() + self.zstd_share;
+        self.strongest = match () {
+            () if cores.is_crowded => CHEAPEST,
+            () if self.zstd_credit < 1.0 => Level::WideLz(Effort::High),
+            () => Level::Zstd(u8::MAX),
+        };
         let has_time = |&level: &Level| self.backlog >= backlog_for(level, body_bytes);
-        let chosen = self.ladder.iter().copied().rfind(has_time);
-        let reading = queues.link.saturating_sub(queues.destination);
+        let chosen = self.allowed().rfind(has_time);
+        let spare = (cores.budget as f64 / cores.running.max(1) as f64).clamp(1.0, MAX_GAIN);
+        let reading = queues.link.saturating_sub(queues.destination).mul_f64(spare);
         self.backlog = self.backlog - self.backlog / MEMORY + reading / MEMORY;
         match chosen {
             Some(_) => self.frames_since_level = 0,
             None => self.on_raw_frame(),
         }
         chosen
+    }
+
+    /// Takes the destination's latest count of its idle cores.
+    pub fn on_idle_cores_there(&mut self, cores: f64) {
+        self.zstd_share = match cores >= SPARE_CORES_THERE {
+            true => (self.zstd_share + ZSTD_STEP).min(1.0),
+            false => self.zstd_share / 2.0,
+        };
     }
 
     pub fn on_raw_frame(&mut self) {
@@ -69,7 +110,12 @@ impl CodecChoice {
 
     /// Whether a longer backlog would bring a stronger level than `chosen`.
     pub fn has_stronger_than(&self, chosen: Option<Level>) -> bool {
-        self.ladder.last().copied() != chosen
+        self.allowed().next_back() != chosen
+    }
+
+    /// The fastest level that both hosts have always is.
+    fn allowed(&self) -> impl DoubleEndedIterator<Item = Level> {
+        self.ladder.iter().copied().filter(|&level| level <= self.strongest.max(self.ladder[0]))
     }
 }
 
@@ -81,7 +127,8 @@ fn backlog_for(level: Level, body_bytes: usize) -> Duration {
         Level::WideLz(Effort::Low) => 100,
         Level::WideLz(Effort::Medium) => 500,
         Level::WideLz(Effort::High) => 3000,
-        Level::Zstd => 7000,
+        Level::Zstd(..=1) => 7000,
+        Level::Zstd(_) => 20_000,
     };
     // A large frame that needed more backlog than an ordinary one would keep the next ones large.
     Duration::from_nanos(nanos_per_kib * body_bytes.min(MAX_FRAME_BYTES).div_ceil(1024) as u64)
@@ -96,6 +143,7 @@ mod tests {
     use super::*;
 
     const FRAME: usize = MAX_FRAME_BYTES;
+    const BUSY: Supply = Supply { budget: 8, running: 8, is_crowded: false };
 
     fn ours() -> CodecChoice {
         CodecChoice::new(&Format::ours(ZeroPages::Markers).features())
@@ -108,14 +156,14 @@ mod tests {
 
     /// The level that frames get once the queues have lasted.
     fn settled(choice: &mut CodecChoice, body_bytes: usize, queues: Queues) -> Option<Level> {
-        (0..1000).fold(None, |_, _| choice.choose(body_bytes, queues))
+        (0..1000).fold(None, |_, _| choice.choose(body_bytes, queues, BUSY))
     }
 
     #[test]
     fn a_longer_backlog_brings_a_stronger_level_whatever_came_before() {
         let all = Vec::from_iter([None].into_iter().chain(Level::all().map(Some)));
         for (body_bytes, earlier_us) in [(FRAME, 0), (2 * FRAME, 0), (FRAME, 10_000_000)] {
-            let chosen = [5, 20, 60, 1000, 2000, 5000].map(|link_us| {
+            let chosen = [5, 20, 60, 1000, 2000, 5000, 20_000].map(|link_us| {
                 let choice = &mut ours();
                 settled(choice, body_bytes, queues(earlier_us, 0));
                 let level = settled(choice, body_bytes, queues(link_us, 0));
@@ -128,20 +176,44 @@ mod tests {
 
     #[test]
     fn a_shorter_frame_gets_a_stronger_level() {
-        assert_eq!(settled(&mut ours(), FRAME / 16, queues(500, 0)), Some(Zstd));
+        assert_eq!(settled(&mut ours(), FRAME / 16, queues(500, 0)), Some(Zstd(1)));
     }
 
     #[test]
     fn the_level_holds_through_a_brief_gap_or_surge_in_the_backlog() {
         for (link_us, choice) in [0, 2000].into_iter().zip(&mut [ours(), ours()]) {
             let before = settled(choice, FRAME, queues(1200, 0));
-            assert!((0..15).all(|_| choice.choose(FRAME, queues(link_us, 0)) == before));
+            assert!((0..15).all(|_| choice.choose(FRAME, queues(link_us, 0), BUSY) == before));
         }
     }
 
     #[test]
     fn a_destination_that_is_behind_is_given_nothing_to_decode() {
         assert_eq!(settled(&mut ours(), FRAME, queues(5000, 20_000)), None);
+    }
+
+    #[test]
+    fn idle_cores_bring_a_stronger_level_and_tenants_that_want_them_the_cheapest() {
+        let level = |cores| {
+            let choice = &mut ours();
+            (0..1000).fold(None, |_, _| choice.choose(FRAME, queues(2000, 0), cores))
+        };
+        let supplies = [BUSY, Supply { budget: 32, ..BUSY }, Supply { is_crowded: true, ..BUSY }];
+        assert_eq!(supplies.map(level), [WideLz(High), Zstd(1), WideLz(Low)].map(Some));
+    }
+
+    #[test]
+    fn a_destination_gets_as_much_zstandard_as_it_has_idle_cores_for() {
+        let choice = &mut ours();
+        settled(choice, FRAME, queues(5000, 0));
+        let mut percent_after = |counts: &[f64]| {
+            counts.iter().for_each(|&idle| choice.on_idle_cores_there(idle));
+            (0..100)
+                .filter(|_| choice.choose(FRAME, queues(5000, 0), BUSY) == Some(Zstd(1)))
+                .count()
+        };
+        let counts: [&[f64]; 4] = [&[], &[0.1], &[0.0; 20], &[3.0; 8]];
+        assert_eq!(counts.map(&mut percent_after), [100, 50, 0, 100]);
     }
 
     #[test]
@@ -156,7 +228,7 @@ mod tests {
             [&["zstd"], &["widelz"], &["widelz", "widelz-classes"], &["widelz-classes"]];
         assert_eq!(
             features.map(choose),
-            [Some(Zstd), Some(WideLz(Least)), Some(WideLz(High)), None]
+            [Some(Zstd(3)), Some(WideLz(Least)), Some(WideLz(High)), None]
         );
     }
 
@@ -175,14 +247,14 @@ mod tests {
                 choice.on_raw_frame();
             }
             let body_bytes = if choice.is_compressing() { FRAME } else { 2 * FRAME };
-            let level = choice.choose(body_bytes, queues).filter(|_| body_bytes == FRAME);
+            let level = choice.choose(body_bytes, queues, BUSY).filter(|_| body_bytes == FRAME);
             let (share, codec_ns) = match level {
                 None => (1.0, 0.0),
                 Some(WideLz(Least)) => (0.70, 0.15),
                 Some(WideLz(Low)) => (0.58, 0.21),
                 Some(WideLz(Medium)) => (0.49, 0.34),
                 Some(WideLz(High)) => (0.45, 0.53),
-                Some(Zstd) => (0.33, 1.9),
+                Some(Zstd(_)) => (0.33, 1.9),
             };
             (sent, raw) = (sent + body_bytes, raw + level.map_or(body_bytes, |_| 0));
             drained_at += share * body_bytes as f64 * 8e-9 / link_gbit;

@@ -12,6 +12,7 @@ use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span};
 use super::dirty_log::Tracked;
 use super::{DirtyLog, DiskBarrier, Outbox, Reader};
 use crate::puppet::{Backing, Puppet};
+use crate::worker_pool::WorkerPool;
 
 const CHUNK: Span = Span::new(0, CHUNK_PAGES);
 
@@ -39,7 +40,8 @@ impl Compared {
         log.start(&holes);
         log.allow_comparing(&rand::random());
         log.advise(|advice| advice.is_hot = vec![true]);
-        let (outbox, backlog) = (Outbox::new(reader, log).into(), Backlog::new(holes));
+        let (outbox, backlog) =
+            (Outbox::new(reader, log, WorkerPool::new().seat()).into(), Backlog::new(holes));
         let mut this = Self { guest, outbox, backlog, sent: Vec::new(), _home: home };
         this.send_round();
         assert_eq!((this.log().tracked(CHUNK), this.dirty()), (Tracked::Compared, vec![]));

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use decant_core::TooLate;
 use decant_core::source::Source;
 use decant_core::timeout::TICK;
-use decant_protocol::StreamId;
+use decant_protocol::{BatchId, StreamId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Error;
@@ -22,6 +22,9 @@ const EMPTY_SOCKET_BYTES: usize = 8 << 10;
 
 /// The longest that a switchover waits for the sockets to empty.
 const MAX_EMPTYING: Duration = Duration::from_secs(3);
+
+/// So many workers may make frames for one stream at once. Its writer keeps what the socket has no room for.
+const MAX_LEASES: usize = 4;
 
 /// Any thread may pass it events. Only the runner carries out its actions.
 pub struct Machine {
@@ -42,10 +45,10 @@ pub struct Connections {
 
 struct Socket {
     sender: Sender,
-    /// Whether the socket would take a whole frame. A lease clears this, and `epoll` or the worker
+    /// Whether the socket would take a whole frame. A write clears this, and `epoll` or the worker
     /// sets it.
     has_room: bool,
-    is_leased: bool,
+    leases: usize,
     /// How many bytes TCP had delivered when that was last read.
     delivered: Option<u64>,
 }
@@ -65,6 +68,8 @@ pub struct Backpressure {
     pub full: usize,
     /// Those that have room and no worker.
     pub free: usize,
+    /// Another worker could have a lease too.
+    pub has_more: bool,
 }
 
 impl Backpressure {
@@ -141,8 +146,7 @@ impl Cancel for Machine {
 
 impl Connections {
     pub fn add(&mut self, id: StreamId, sender: Sender) {
-        self.sockets
-            .insert(id, Socket { sender, has_room: true, is_leased: false, delivered: None });
+        self.sockets.insert(id, Socket { sender, has_room: true, leases: 0, delivered: None });
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<Sender> {
@@ -165,29 +169,45 @@ impl Connections {
         self.sockets.values().map(|socket| socket.sender.clone()).collect()
     }
 
-    /// Leases the stream with the shortest queue, among those that have room.
+    /// Leases the stream with the shortest queue, among those that have room and the fewest workers.
+    /// Workers that compress spend little of their time on writing, so they `may_share` a stream.
     pub fn lease(
         &mut self,
         is_retransmission: bool,
+        may_share: bool,
         now: Instant,
     ) -> (Option<Lease>, Backpressure) {
         let Some(pool) = self.source.pool() else { return Default::default() };
         let carriers = pool.carriers(is_retransmission, now);
-        let stream = pool.least_queued(self.free(&carriers), now);
+        let leases = |id: &StreamId| {
+            let most = if may_share && pool.is_proven_bulk(*id) { MAX_LEASES } else { 1 };
+            self.sockets.get(id).filter(|it| it.has_room && it.leases < most).map(|it| it.leases)
+        };
+        let fewest = carriers.iter().filter_map(leases).min();
+        let best = carriers.iter().filter(|id| fewest.is_some() && leases(id) == fewest);
+        let stream = pool.least_queued(best.copied(), now);
+        let has_more = carriers.iter().any(|id| Some(*id) != stream && leases(id).is_some());
         self.unserved = stream.is_none().then_some(is_retransmission);
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
-            (socket.has_room, socket.is_leased) = (false, true);
+            socket.leases += 1;
             Lease { stream, sender: socket.sender.clone(), is_bulk: pool.is_bulk(stream) }
         });
         let sockets = carriers.iter().filter_map(|id| self.sockets.get(id));
-        let full = sockets.filter(|socket| !(socket.has_room || socket.is_leased)).count();
-        (lease, Backpressure { streams: carriers.len(), full, free: self.free(&carriers).count() })
+        let full = sockets.filter(|socket| !socket.has_room && socket.leases == 0).count();
+        let free = self.free(&carriers).count();
+        (lease, Backpressure { streams: carriers.len(), full, free, has_more })
+    }
+
+    /// A frame of `bytes` is about to be written. Says whether its stream may still carry it.
+    pub fn begin_write(&mut self, lease: &Lease, batch: BatchId, bytes: usize) -> bool {
+        self.sockets.entry(lease.stream).and_modify(|socket| socket.has_room = false);
+        self.source.on_sent(lease.stream, batch, bytes, Instant::now())
     }
 
     pub fn release(&mut self, lease: &Lease, has_room: bool) {
         if let Some(socket) = self.sockets.get_mut(&lease.stream) {
-            socket.is_leased = false;
+            socket.leases -= 1;
             socket.has_room |= has_room;
         }
     }
@@ -221,7 +241,7 @@ impl Connections {
     }
 
     fn free(&self, carriers: &[StreamId]) -> impl Iterator<Item = StreamId> {
-        let is_free = |socket: &Socket| socket.has_room && !socket.is_leased;
+        let is_free = |socket: &Socket| socket.has_room && socket.leases == 0;
         carriers.iter().copied().filter(move |id| self.sockets.get(id).is_some_and(is_free))
     }
 }

@@ -31,7 +31,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use decant_core::timeout::TICK;
-use decant_memory::{Coarse, DiscardLog, Error as MemoryError, Ram, Tracker};
+use decant_memory::{Coarse, DiscardLog, Error as MemoryError, Ram, Tracker, Usage};
 use decant_protocol::backlog::DiskTicket;
 use decant_protocol::delta::Key;
 use decant_protocol::{CHUNK_PAGES, PageSet, Round, Span};
@@ -130,9 +130,9 @@ impl DirtyLog {
         change(&mut self.advice.lock());
     }
 
-    /// See [`Tracker::faults`].
-    pub fn faults(&self) -> Option<u64> {
-        self.tracker.faults()
+    /// See [`Tracker::usage`].
+    pub fn usage(&self) -> Option<Usage> {
+        self.tracker.usage()
     }
 
     pub fn is_armed(&self, chunk: Span) -> bool {

@@ -15,7 +15,6 @@ mod comparer;
 #[cfg(test)]
 mod comparer_tests;
 mod connections;
-mod cores;
 mod deltas;
 mod dialer;
 mod dirty_log;
@@ -23,7 +22,6 @@ mod disk_barrier;
 mod mirror;
 mod orphan;
 mod outbox;
-mod parking;
 mod policy;
 mod precopy;
 mod reader;
@@ -96,7 +94,7 @@ pub fn start(
         Carrier::Engine => {
             let reader = Reader::new(&guest, host.settings.zero_pages)?;
             let dirty_log = DirtyLog::new(&guest, DiskBarrier::new(guest.vmm.clone()))?;
-            let outbox = Outbox::new(reader, dirty_log);
+            let outbox = Outbox::new(reader, dirty_log, host.workers.seat());
             let bytes = outbox.all().bytes().len() as u64;
             (Some(outbox), Record::new(attempt, Some(address), bytes))
         }
@@ -177,7 +175,7 @@ fn run(
     let serves_pages = serves_pages && this.carrier() == Carrier::Engine;
     let open = |guest| Reader::of_paused(guest, host.settings.zero_pages, this.attempt().epoch);
     let outbox = match guest.as_ref().filter(|_| serves_pages).map(open).transpose() {
-        Ok(reader) => reader.map(Outbox::paused),
+        Ok(reader) => reader.map(|reader| Outbox::paused(reader, host.workers.seat())),
         Err(error) if error.is_shortage() => return Err(error),
         Err(error) => {
             tracing::error!(%error, "cannot serve the guest's pages");

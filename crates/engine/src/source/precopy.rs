@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::{BrownoutMiss, Postcopy};
 use decant_hold::Point;
+use decant_memory::Usage;
 use decant_protocol::cast::{floor, micros, narrow};
 use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
@@ -19,17 +20,16 @@ use decant_vmm::Vmm;
 use super::connections::{Machine, StuckSockets};
 use super::deltas::Encoder;
 use super::dialer::Dialer;
-use super::dirty_log::{Advice, DirtyLog};
+use super::dirty_log::Advice;
 use super::mirror::Mirror;
 use super::outbox::{DirtySnapshot, Outbox, Progress, Totals};
 use super::policy::{Costs, Decision, Policy, PrecopyStats, Ration};
 use super::rounds::Planned;
 use super::sampler::Sampler;
 use super::throttle::Throttle;
-use super::worker;
-use crate::cpus::process_cpu_time;
 use crate::link::Flow;
 use crate::net::WeakSender;
+use crate::worker_pool::Rank;
 use crate::{Error, Move};
 use decant_core::timeout::TICK;
 
@@ -58,6 +58,9 @@ const SENT_PER_SMALL_WRITE: u64 = 50;
 
 /// Comparing a chunk takes about as long as sending this many pages.
 const COMPARISON_COST_PAGES: u32 = 384;
+
+/// Sparse chunks are worth their scans once they have one in this many of the missing pages.
+const MISSING_PER_SPARSE: u64 = 8;
 
 /// At ten bytes each, so many fit in a small frame.
 const MAX_ALLOCATE_SPANS: usize = 100_000;
@@ -111,24 +114,8 @@ pub struct Precopy<'a> {
     round_began: (Instant, u64),
     /// Pages that can be sent before another peek is likely to change the policy's decision.
     pages_until_peek: u64,
-    /// As precopy began. `None` if no chunk may be compared.
-    usage: Option<Usage>,
-    /// How many the agent may use.
-    cores: usize,
-}
-
-/// The VMM's page faults and the agent's CPU time, at one moment.
-#[derive(Clone, Copy)]
-struct Usage {
-    at: Instant,
-    faults: u64,
-    cpu_time: Duration,
-}
-
-impl Usage {
-    fn read(log: &DirtyLog) -> Option<Self> {
-        Some(Self { at: Instant::now(), faults: log.faults()?, cpu_time: process_cpu_time() })
-    }
+    /// The VMM's page faults as precopy began. `None` if no chunk may be compared.
+    earlier_faults: Option<u64>,
 }
 
 /// What a peek shows of one chunk.
@@ -183,8 +170,7 @@ pub fn run(
     // to a chunk that is protected whole would put its comparison in the pause, beyond the forecast.
     let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto;
     if may_compare {
-        // The other workers send.
-        outbox.allow_comparing(key, narrow(worker::count(this) * 3 / 4));
+        outbox.dirty_log().allow_comparing(key);
     }
     outbox.withhold(|pages| pages.precopy = Point::Precopy.is_set(&this.attempt().vm.name));
     outbox.start(holes, plan);
@@ -211,8 +197,10 @@ pub fn run(
         began,
         round_began: (began, 0),
         pages_until_peek: 0,
-        usage: may_compare.then(|| Usage::read(outbox.dirty_log())).flatten(),
-        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        earlier_faults: may_compare
+            .then(|| outbox.dirty_log().usage())
+            .flatten()
+            .map(|it| it.faults),
     };
     let look_for_poison = || outbox.reader.look_for_poison(|| outbox.is_closed());
     let reason = precopy.converge().and_then(|reason| look_for_poison().map(|()| reason));
@@ -356,6 +344,9 @@ impl Precopy<'_> {
             .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));
         let cold_left = round == Round::FIRST
             && coldest.is_some_and(|it| chunks[it.chunk()].dirty < it.len() / 4);
+        let workers = self.outbox.seat.supply().budget;
+        // The other workers send.
+        self.outbox.limit_comparisons(narrow(workers * 3 / 4));
         let stats = PrecopyStats {
             elapsed,
             sent,
@@ -367,7 +358,7 @@ impl Precopy<'_> {
             round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
-            comparison: comparing / narrow::<u32, _>(worker::count(self.this)),
+            comparison: comparing / narrow::<u32, _>(workers),
             rtt: self.flow.min_rtt(),
             path_rate: self
                 .flow
@@ -377,12 +368,13 @@ impl Precopy<'_> {
             round_over,
             cold_left,
             link_bound: self.flow.is_link_bound(),
-            yielded: self.flow.has_yielded(),
+            yielded: self.flow.has_yielded() | self.outbox.seat.has_yielded(),
             held: self.flow.time_held(),
             straggling,
             queue,
             is_link_cleared,
             link_wait,
+            guest: self.outbox.dirty_log().usage().unwrap_or_default(),
         };
         let decision = match self.this.is_supervised() {
             true => self.policy.decide_within(parameters, stats),
@@ -391,6 +383,7 @@ impl Precopy<'_> {
         self.advise();
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
+            self.outbox.seat.promote(Rank::Converging);
         }
         self.this.stats(|stats| {
             stats.remaining_bytes = missing * PAGE_BYTES as u64;
@@ -435,6 +428,7 @@ impl Precopy<'_> {
                     && dirty > queued.max(FIRST_GAP)
                     && self.may_go_on(Duration::ZERO) =>
             {
+                put_off_sparse(&mut chunks, missing);
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 // Send chunks that are rewritten whole last of all, after the second round's other
                 // pages.
@@ -461,18 +455,16 @@ impl Precopy<'_> {
         began.elapsed()
     }
 
-    /// Tells the policy what the first round has cost the guest and the agent.
+    /// Tells the policy what the first round has cost the guest.
     fn count_costs(&mut self, sent: u64) {
         let (log, tracking) = (self.outbox.dirty_log(), &mut self.policy.tracking);
-        if let Some(base) = self.usage.filter(|_| self.round == Round::FIRST)
-            && let Some(now) = Usage::read(log)
+        if let Some(earlier) = self.earlier_faults.filter(|_| self.round == Round::FIRST)
+            && let Some(Usage { faults, .. }) = log.usage()
         {
-            let busy_cores = (now.cpu_time - base.cpu_time).div_duration_f64(now.at - base.at);
             tracking.on_costs(Costs {
                 sent,
-                faults: now.faults.saturating_sub(base.faults),
+                faults: faults.saturating_sub(earlier),
                 held: self.flow.time_held(),
-                spare_cores: self.cores as f64 - busy_cores,
             });
             log.advise(|advice| advice.spares_reads = tracking.spares_reads());
         }
@@ -556,6 +548,15 @@ fn chunks_with(data: &[Span], all: Span) -> Vec<Span> {
     merged
 }
 
+/// Leaves the chunks that have only a few dirty pages to a later round, while those are a small part of
+/// the `missing` ones. To scan a chunk takes time, and makes the guest fault again on all that it reads there.
+fn put_off_sparse(chunks: &mut [ChunkEstimate], missing: u64) {
+    let sparse = || chunks.iter().map(|it| it.planned).filter(Planned::is_sparse);
+    if sparse().map(|it| u64::from(it.pages)).sum::<u64>() * MISSING_PER_SPARSE < missing {
+        chunks.iter_mut().filter(|it| it.planned.is_sparse()).for_each(|it| it.planned.pages = 0);
+    }
+}
+
 /// The plan for a round: the chunks that have anything to send, from cold to hot.
 fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<Planned> {
     chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
@@ -566,6 +567,22 @@ fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sparse_chunks_wait_until_they_have_a_fair_part_of_the_missing_pages() {
+        let planned = |dense: u32| {
+            let all = Span::new(0, 4 * CHUNK_PAGES);
+            let chunks = all.split(CHUNK_PAGES).zip([dense, 10, 10, 10]);
+            let mut chunks = Vec::from_iter(chunks.map(|(chunk, pages)| ChunkEstimate {
+                planned: Planned { chunk, pages },
+                dirty: pages,
+                heat: heat_of(pages),
+            }));
+            put_off_sparse(&mut chunks, (dense + 30).into());
+            coldest_first(chunks, &PageSet::empty(all.end)).len()
+        };
+        assert_eq!([500, 200, 0].map(planned), [1, 4, 3]);
+    }
 
     #[test]
     fn in_the_finish_suspects_go_before_chunks_that_have_gone_over_to_pages() {

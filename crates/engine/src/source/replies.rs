@@ -103,6 +103,9 @@ impl Replies {
             Some(PageEvent::Rtt(rtt, advice, grant)) => {
                 dialer.flow.on_pong(rtt, advice, grant, features.contains(RESERVATIONS))
             }
+            Some(PageEvent::IdleCores(hundredths)) => {
+                self.workers.on_idle_cores_there(f64::from(hundredths) / 100.0)
+            }
             None => {}
         }
         Ok(())

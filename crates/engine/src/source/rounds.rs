@@ -9,6 +9,9 @@ const MIN_LOOKAHEAD: u64 = 16;
 /// Scanning a chunk costs about as much as sending this many pages, however few are dirty.
 const SCAN_COST_PAGES: u32 = 32;
 
+/// Sparse chunks are spread among the others if there are no more than this many for each.
+const MAX_SPREAD: usize = 16;
+
 /// The most dirty scans at once. Each holds an MMU notifier open, and KVM retries vCPU faults until
 /// none is.
 const MAX_SCANS: u32 = 4;
@@ -20,9 +23,19 @@ pub struct Planned {
     pub pages: u32,
 }
 
+impl Planned {
+    /// Whether its scan takes longer than its pages take to send.
+    pub fn is_sparse(&self) -> bool {
+        self.pages < SCAN_COST_PAGES
+    }
+}
+
 pub struct Rounds {
     /// The chunks that this round has yet to scan, in reverse order.
     plan: Vec<Planned>,
+    /// Likewise its sparse chunks, if they are spread among the others. Together they would idle the link,
+    /// and stall the guest.
+    spread: Vec<Planned>,
     next: Option<Vec<Planned>>,
     /// A scan starts when no more than this many batches are queued, and adds about as many.
     lookahead: u64,
@@ -32,7 +45,13 @@ pub struct Rounds {
 
 impl Default for Rounds {
     fn default() -> Self {
-        Self { plan: Vec::new(), next: None, lookahead: MIN_LOOKAHEAD, timed: None }
+        Self {
+            plan: Vec::new(),
+            spread: Vec::new(),
+            next: None,
+            lookahead: MIN_LOOKAHEAD,
+            timed: None,
+        }
     }
 }
 
@@ -64,7 +83,13 @@ impl Rounds {
     /// Starts the next round if its first scan is due, and says whether it did.
     pub fn roll_over(&mut self, queued_batches: usize) -> bool {
         let is_due = self.plan.is_empty() && queued_batches as u64 <= self.lookahead;
-        self.next.take_if(|_| is_due).map(|next| self.start(next)).is_some()
+        let Some(next) = self.next.take_if(|_| is_due) else { return false };
+        self.start(next);
+        let sparse = self.plan.iter().filter(|planned| planned.is_sparse()).count();
+        if sparse <= MAX_SPREAD * (self.plan.len() - sparse) {
+            self.spread.extend(self.plan.extract_if(.., |planned| planned.is_sparse()));
+        }
+        true
     }
 
     /// The chunks to scan now, in address order, given how many `scans` are under way.
@@ -87,6 +112,8 @@ impl Rounds {
             chunks.push(planned.chunk);
             pages += u64::from(planned.pages.max(SCAN_COST_PAGES));
         }
+        let kept = self.spread.len() * self.plan.len() / (self.plan.len() + chunks.len()).max(1);
+        chunks.extend(self.spread.drain(kept..).map(|planned| planned.chunk));
         chunks.sort_unstable_by_key(|chunk| chunk.start);
         Some(chunks)
     }
@@ -142,6 +169,18 @@ mod tests {
         assert!(!rounds.roll_over(17) && rounds.roll_over(16));
         assert_eq!(rounds.next_scan(0, 0, 128).unwrap().len(), 2);
         assert!(rounds.is_finished());
+    }
+
+    #[test]
+    fn a_later_round_scans_a_few_sparse_chunks_with_each_of_the_others_and_misses_none() {
+        let mut rounds = Rounds::default();
+        rounds.plan_next(plan(&[&[1; 50][..], &[512; 16]].concat()));
+        assert!(rounds.roll_over(0));
+        let scans = Vec::from_iter(std::iter::from_fn(|| rounds.next_scan(0, 0, 128)));
+        assert_eq!(Vec::from_iter(scans.iter().map(Vec::len)), [17, 17, 16, 16]);
+        let mut chunks = Vec::from_iter(scans.concat().into_iter().map(|chunk| chunk.chunk()));
+        chunks.sort_unstable();
+        assert!(chunks.into_iter().eq(0..66) && rounds.is_finished());
     }
 
     #[test]

@@ -20,7 +20,6 @@ use decant_threads::{NoThread, Queue, Reserved};
 use decant_vmm::Invitation;
 
 use super::connections::Machine;
-use super::cores::{CORES, Claim};
 use super::dialer::{Dialer, Opening};
 use super::mirror::Mirror;
 use super::outbox::Outbox;
@@ -34,12 +33,13 @@ use super::throttle::Throttle;
 use crate::guard::{Guard, HEARTBEAT_INTERVAL};
 use crate::moves::Cancel;
 use crate::net::Connection;
+use crate::worker_pool::Claim;
 use crate::{Error, Guest, marker, priority};
 
 /// How often a queued move asks whether its turn has come.
 const QUEUE_POLL: Duration = Duration::from_millis(5);
 
-/// A pause and postcopy that take longer than this wait for something other than a core.
+/// A pause that takes longer than this waits for something other than a core.
 const MAX_CLAIM: Duration = Duration::from_millis(250);
 
 /// What a background thread reports.
@@ -82,8 +82,8 @@ pub struct Runner {
     last_heartbeat: Instant,
     /// Whether this agent has paused the guest, and has yet to commit. No later commit may be refused.
     is_before_commit: bool,
-    /// From the request to pause until the move is over.
-    claim: Option<Claim<'static>>,
+    /// From the request to pause until the guest runs again.
+    claim: Option<Claim>,
     throttle: Arc<Throttle>,
     publisher: Publisher,
     session: Option<Session>,
@@ -235,7 +235,7 @@ impl Runner {
             let Some(action) = locked.source.poll_action(Instant::now()) else {
                 let (status, is_finished) = (locked.source.status(), locked.source.is_finished());
                 drop(locked);
-                self.claim.take_if(|_| status.phase.is_over());
+                self.claim.take_if(|_| status.downtime.is_some() || status.phase.is_over());
                 self.publisher.publish(status, self.outbox.as_deref());
                 return is_finished;
             };
@@ -469,7 +469,7 @@ impl Runner {
 
     fn pause_guest(&mut self) {
         self.is_before_commit = true;
-        self.claim = Some(CORES.claim(self.dialer.this.id(), MAX_CLAIM));
+        self.claim = Some(self.dialer.host.workers.claim(MAX_CLAIM));
         let (guest, throttle) = (self.guest(), self.throttle.clone());
         let (outbox, epoch) = (self.outbox.clone(), self.dialer.this.attempt().epoch);
         let pause = self.reporting(move |report: &dyn Fn(Event)| {

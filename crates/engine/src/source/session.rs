@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, TryRecvError};
@@ -12,7 +11,7 @@ use decant_core::Cause;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{RESERVATIONS, ToDestination};
 use decant_protocol::{PageSet, StreamId};
-use decant_threads::{Queue, Reserved, spawn_scoped};
+use decant_threads::{Queue, Reserved};
 
 use super::connections::Machine;
 use super::dialer::{Dialer, Opening};
@@ -143,13 +142,7 @@ impl Session {
             workers.outbox().retransmit(|_| true);
             // Finding the holes can take seconds, in which pings and fetches are already answered.
             finals.iter().for_each(|finals| workers.outbox().resume_from(finals));
-            thread::scope(|scope| {
-                // One worker is enough, if there are no more threads.
-                let others = (1..workers.count())
-                    .map_while(|_| spawn_scoped(scope, "worker", || workers.run()).ok());
-                workers.set_count(1 + others.count());
-                workers.run();
-            });
+            workers.run();
         });
         self.jobs.push(job);
         queue.run("worker", work);
@@ -201,7 +194,7 @@ impl Session {
     pub fn poll(&mut self, timeout: Duration) {
         let (machine, now) = (&self.workers.machine, Instant::now());
         if machine.lock().can_serve_worker(now) {
-            self.workers.wake_if_all_parked();
+            self.workers.wake_if_asleep();
         }
         if now >= self.next_reading {
             self.workers.read_socket_queues();

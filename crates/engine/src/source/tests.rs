@@ -19,6 +19,7 @@ use super::{Dialer, DirtyLog, DiskBarrier, Host, Marker, Move, Outbox, Peer, Rea
 use super::{Record, Step, marker, recovery};
 use crate::net::Connection;
 use crate::puppet::{Backing, Puppet};
+use crate::worker_pool::WorkerPool;
 
 const CHUNKS: u32 = 64;
 const BATCH_PAGES: u32 = 128;
@@ -38,7 +39,8 @@ fn start(chunks: &[Span]) -> (Arc<Puppet>, Arc<Outbox>, tempfile::TempDir) {
     (0..chunk(CHUNKS - 1).start).step_by(2).for_each(|page| puppet.write(page, 1));
     let (guest, disks) = (puppet.guest(), DiskBarrier::new(puppet.clone()));
     let reader = Reader::new(&guest, ZeroPages::Markers).unwrap();
-    let outbox = Outbox::new(reader, DirtyLog::new(&guest, disks).unwrap());
+    let outbox =
+        Outbox::new(reader, DirtyLog::new(&guest, disks).unwrap(), WorkerPool::new().seat());
     outbox.start(outbox.reader.holes().unwrap(), plan(chunks));
     (puppet, outbox.into(), home)
 }

@@ -1,5 +1,5 @@
-//! The sender threads, which copy pages from guest RAM to sockets. They do the work of QEMU's
-//! migration thread and its multifd threads.
+//! What the [pool](crate::worker_pool)'s workers do for one move: they copy pages from guest RAM to
+//! sockets. That is the work of QEMU's migration thread and its multifd threads.
 //!
 //! ```text
 //! arm or scan chunks ─> wait for the disks ─> lease a stream ─> read once, hash, encode ─> compress ─> seal ─> write
@@ -7,7 +7,7 @@
 //!
 //! One worker does all of that for a frame, so the frame stays in one core's cache, and it never
 //! blocks in a write. Only as many run as it takes to keep the sockets full: a worker that finds no
-//! stream with room parks, and one wakes another if most of them are empty, or if more cores would
+//! stream with room sleeps, and one wakes another if most of them are empty, or if more cores would
 //! bring a stronger [codec](super::codec_choice).
 
 use std::collections::BTreeSet;
@@ -26,19 +26,11 @@ use parking_lot::Mutex;
 use super::buffer_pool::{BufferPool, Buffers};
 use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
 use super::connections::{self, Backpressure, Lease, Machine};
-use super::cores::{CORES, Core};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
-use crate::{Error, Move};
+use crate::Error;
+use crate::worker_pool::{Core, Job};
 use decant_core::timeout::TICK;
-
-/// A move with fewer streams than this still has use for as many workers, which also scan.
-const SCANNING_WORKERS: usize = 8;
-
-/// How many workers a move has: one for each stream, as far as there are cores. Each can fill about 15 Gbit/s.
-pub fn count(this: &Move) -> usize {
-    CORES.count().clamp(2, usize::from(this.attempt().parameters.streams).max(SCANNING_WORKERS))
-}
 
 /// Shorter frames would cost more in system calls than they save in page-fault latency.
 const MIN_FRAME_BYTES: usize = 32 << 10;
@@ -60,11 +52,10 @@ pub struct Workers {
     /// `None` if QEMU's own stream carries the pages. No worker then runs.
     pub outbox: Option<Arc<Outbox>>,
     pub features: BTreeSet<String>,
+    span: tracing::Span,
     codec_choice: Mutex<CodecChoice>,
     /// Of the frames that wait for the destination's cores, as last read.
     destination_queue: Mutex<Duration>,
-    /// [`count()`], unless the host lacked the threads.
-    count: AtomicUsize,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
     buffer_pool: Arc<BufferPool>,
@@ -82,15 +73,14 @@ impl Workers {
         outbox: Option<Arc<Outbox>>,
         features: BTreeSet<String>,
     ) -> Self {
-        let count = count(&dialer.this);
         Self {
+            span: tracing::Span::current(),
             dialer,
             outbox,
             machine,
             codec_choice: CodecChoice::new(&features).into(),
             features,
             destination_queue: Mutex::default(),
-            count: count.into(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             buffer_pool: BufferPool::shared(),
@@ -104,22 +94,14 @@ impl Workers {
         self.outbox.as_ref().expect("no worker runs without an outbox")
     }
 
-    pub fn count(&self) -> usize {
-        self.count.load(Relaxed)
-    }
-
-    pub fn set_count(&self, count: usize) {
-        self.count.store(count, Relaxed);
-    }
-
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
-        self.outbox.iter().for_each(|it| it.parking.wake_all());
+        self.outbox.iter().for_each(|outbox| outbox.seat.rouse());
     }
 
     /// A stream has room again. A worker that is running will find it without being told.
-    pub fn wake_if_all_parked(&self) {
-        self.outbox.iter().for_each(|it| it.parking.wake_above(self.count.load(Relaxed) - 1));
+    pub fn wake_if_asleep(&self) {
+        self.outbox.iter().for_each(|outbox| outbox.seat.wake_if_asleep());
     }
 
     /// A socket has drained. The workers that are compressing would find it too late to keep the link busy.
@@ -127,6 +109,11 @@ impl Workers {
         if self.is_compressing() {
             self.wake_another();
         }
+    }
+
+    /// The destination has told how many of its cores are idle.
+    pub fn on_idle_cores_there(&self, cores: f64) {
+        self.codec_choice.lock().on_idle_cores_there(cores);
     }
 
     /// Tells the link what the sockets hold, and works out what the destination holds.
@@ -147,29 +134,14 @@ impl Workers {
         *self.destination_queue.lock() = flow.time_for(queued);
     }
 
-    /// Runs one worker until the session ends.
-    pub fn run(&self) {
-        let mut buffers = None;
-        loop {
-            let epoch = self.outbox().parking.epoch();
-            let is_stopped = self.is_stopped.load(Relaxed);
-            let may_work = !is_stopped && self.waiting_frames.load(Relaxed) < MAX_WAITING_FRAMES;
-            if may_work && self.work(&mut buffers) {
-                continue;
-            }
-            if let Some(buffers) = buffers.take() {
-                self.buffer_pool.give_back(buffers);
-            }
-            if is_stopped {
-                return self.set_sockets_full(false);
-            }
-            self.outbox().parking.park(epoch);
-        }
+    /// Has the pool work for this session, until that has ended and no worker is left in it.
+    pub fn run(self: &Arc<Self>) {
+        self.outbox().seat.run(self.clone());
+        self.set_sockets_full(false);
     }
 
     /// Does the next task, and says whether there was one that could be done.
-    fn work(&self, buffers: &mut Option<Buffers>) -> bool {
-        let core = CORES.take(self.dialer.this.id(), self.outbox().is_paused());
+    fn do_task(&self, core: &Core) -> bool {
         let frame_bytes = self.frame_bytes();
         // Batches are cut well before they are read. Where zeros give way to data, every stream takes
         // one whose pages do not shrink. On a slow link all would time out, and their copies flood it.
@@ -183,12 +155,9 @@ impl Workers {
                 // The runner ends a move whose disks fail.
                 return core.idle(|| self.outbox().dirty_log().disks.wait(ticket, TICK)).is_ok();
             }
-            Some(Task::Send { .. }) if buffers.is_none() && self.has_its_share_of_buffers() => {
-                return false;
-            }
+            Some(Task::Send { .. }) if self.has_its_share_of_buffers() => return false,
             Some(Task::Send { is_retransmission }) => {
-                let buffers = buffers.get_or_insert_with(|| self.buffer_pool.take());
-                return self.lease_and_send(&core, is_retransmission, frame_bytes, buffers);
+                return self.lease_and_send(core, is_retransmission, frame_bytes);
             }
             None => {
                 self.set_sockets_full(false);
@@ -200,38 +169,35 @@ impl Workers {
 
     /// A guest that waits for its pages gets as many as its workers can use.
     fn has_its_share_of_buffers(&self) -> bool {
-        self.buffer_pool.is_short()
-            && self.senders.load(Relaxed) >= MIN_SENDERS
+        self.senders.load(Relaxed) >= MIN_SENDERS
+            && self.buffer_pool.is_short(self.outbox().seat.supply().running)
             && self.outbox().round() != Round::FINAL
     }
 
     /// Leases a stream before it takes a batch, so that pages are read as late as possible, and a
     /// slow stream gets few.
-    fn lease_and_send(
-        &self,
-        core: &Core,
-        is_retransmission: bool,
-        frame_bytes: usize,
-        buffers: &mut Buffers,
-    ) -> bool {
+    fn lease_and_send(&self, core: &Core, is_retransmission: bool, frame_bytes: usize) -> bool {
+        let is_compressing = self.is_compressing();
         let mut connections = self.machine.lock();
         // The streams may be a later session's by now.
         if self.is_stopped.load(Relaxed) {
             return false;
         }
-        let (lease, backpressure) = connections.lease(is_retransmission, Instant::now());
+        let (lease, backpressure) =
+            connections.lease(is_retransmission, is_compressing, Instant::now());
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
-        let may_be_large =
-            frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !self.is_compressing();
+        let may_be_large = frame_bytes == LARGE_FRAME_BYTES && lease.is_bulk && !is_compressing;
         if let Some((id, batch, has_more)) = self.outbox().take_batch(lease.stream, may_be_large) {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
             }
             lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
             self.senders.fetch_add(1, Relaxed);
-            self.send(core, &lease, backpressure, id, &batch, buffers);
+            let mut buffers = self.buffer_pool.take();
+            self.send(core, &lease, backpressure, id, &batch, &mut buffers);
+            self.buffer_pool.give_back(buffers);
             self.senders.fetch_sub(1, Relaxed);
         }
         let has_room = lease.sender.has_room();
@@ -263,11 +229,13 @@ impl Workers {
         self.on_encoded(batch, body.len());
         // Skip the pacer for a clean list, which is small and which the guest waits for.
         if batch.data_pages() > 0 {
-            self.waiting_frames.fetch_add(1, Relaxed);
-            core.idle(|| flow.await_turn(bytes));
-            self.waiting_frames.fetch_sub(1, Relaxed);
+            flow.await_turn(bytes, |wait| {
+                self.waiting_frames.fetch_add(1, Relaxed);
+                core.idle(wait);
+                self.waiting_frames.fetch_sub(1, Relaxed);
+            });
         }
-        if !self.machine.lock().source.on_sent(lease.stream, id, bytes, Instant::now()) {
+        if !self.machine.lock().begin_write(lease, id, bytes) {
             return self.outbox().retransmit(|stream| stream == lease.stream);
         }
         let header = Header { kind, label: this.label(), round: batch.round, batch: id };
@@ -287,13 +255,22 @@ impl Workers {
         let bytes = plain.len();
         let link = self.dialer.flow.slack(sockets.full * self.frame_bytes());
         let destination = *self.destination_queue.lock();
+        let cores = self.outbox().seat.supply();
         let mut choice = self.codec_choice.lock();
-        let codec = choice.choose(bytes, Queues { link, destination });
+        let codec = choice.choose(bytes, Queues { link, destination }, cores);
         let could_use_cores = choice.has_stronger_than(codec);
         drop(choice);
-        tracing::trace!(?codec, ?link, ?destination, bytes, "chose a codec");
+        tracing::trace!(
+            ?codec,
+            ?link,
+            ?destination,
+            bytes,
+            ?cores,
+            full = sockets.full,
+            "chose a codec"
+        );
         // If the sockets are starving, another worker has been woken already.
-        if could_use_cores && sockets.free > 0 && !sockets.is_starving() {
+        if could_use_cores && sockets.has_more && !sockets.is_starving() {
             self.wake_another();
         }
         codec
@@ -369,7 +346,7 @@ impl Workers {
     /// Another worker is of no use while a frame waits for the link's scheduler.
     fn wake_another(&self) {
         if self.waiting_frames.load(Relaxed) == 0 {
-            self.outbox().parking.wake_one();
+            self.outbox().seat.wake_one();
         }
     }
 
@@ -380,5 +357,16 @@ impl Workers {
             self.are_sockets_full.store(are_full, Relaxed);
             self.dialer.flow.set_sockets_full(are_full);
         }
+    }
+}
+
+impl Job for Workers {
+    fn work(&self, core: &Core) -> bool {
+        let _span = self.span.enter();
+        self.waiting_frames.load(Relaxed) < MAX_WAITING_FRAMES && self.do_task(core)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
     }
 }

@@ -5,15 +5,15 @@ pub mod widelz;
 
 use std::collections::BTreeSet;
 
-use zstd_safe::{CCtx, DCtx};
+use zstd_safe::{CCtx, CParameter, DCtx};
 
 use self::widelz::{Effort, Scratch, Variant};
 use crate::Buffer;
 use crate::frame::{Kind, Malformed};
 use crate::pages::MAX_BODY_BYTES;
 
-/// Level 3 saves another 2% of real memory, in half as much time again.
-const ZSTD_LEVEL: i32 = 1;
+/// Zstandard's level 1 looks for no match under seven bytes. Memory has many, and these leave 2% less.
+const ZSTD_MIN_MATCH: u32 = 5;
 
 /// The feature that lets WideLZ use its entropy coder. A host does not offer it if its CPU would decode
 /// that more slowly than Zstandard.
@@ -66,21 +66,21 @@ impl Codec {
 pub enum Level {
     /// See [`Codec::WideLz`].
     WideLz(Effort),
-    /// See [`Codec::Zstd`].
-    Zstd,
+    /// That level of [`Codec::Zstd`].
+    Zstd(u8),
 }
 
 impl Level {
     /// Every level, fastest first.
     pub fn all() -> impl Iterator<Item = Self> {
-        Effort::ALL.into_iter().map(Self::WideLz).chain([Self::Zstd])
+        Effort::ALL.into_iter().map(Self::WideLz).chain([1, 3].map(Self::Zstd))
     }
 
     /// The codec that reads what it writes.
     pub const fn codec(self) -> Codec {
         match self {
             Self::WideLz(_) => Codec::WideLz,
-            Self::Zstd => Codec::Zstd,
+            Self::Zstd(_) => Codec::Zstd,
         }
     }
 
@@ -128,9 +128,12 @@ impl Compressor {
             Level::WideLz(effort) => {
                 widelz.compress(body, effort, scratch.get_or_insert_default(), output)
             }
-            Level::Zstd => {
+            Level::Zstd(level) => {
+                let zstd = zstd.get_or_insert_default();
+                zstd.set_parameter(CParameter::CompressionLevel(level.into())).ok()?;
+                zstd.set_parameter(CParameter::MinMatch(ZSTD_MIN_MATCH)).ok()?;
                 let room = output.refill(0, zstd_safe::compress_bound(body.len()));
-                let len = zstd.get_or_insert_default().compress(room, body, ZSTD_LEVEL).ok()?;
+                let len = zstd.compress2(room, body).ok()?;
                 output.truncate(len);
             }
         }

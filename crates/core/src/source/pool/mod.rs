@@ -668,6 +668,11 @@ impl Pool {
         id != self.control && self.open.get(&id).is_some_and(|it| it.lane != Lane::Urgent)
     }
 
+    /// Whether a connection is a bulk stream that may have any number of batches.
+    pub fn is_proven_bulk(&self, id: StreamId) -> bool {
+        self.is_bulk(id) && self.open[&id].is_trusted()
+    }
+
     /// Whether a connection's oldest batch or its ping has timed out.
     pub fn is_stalled(&self, id: StreamId) -> bool {
         self.open.get(&id).is_some_and(|member| member.is_stalled)

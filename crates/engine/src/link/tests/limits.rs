@@ -98,9 +98,9 @@ fn pings_that_a_stalled_host_answered_late_do_not_close_a_path() {
 #[test]
 fn a_worker_that_waits_for_its_turn_is_let_go_when_its_session_closes() {
     let flow = Link::new(Some(1)).flow(MigrationId(1), IpAddr::from([192, 0, 2, 1]), None);
-    flow.await_turn(1 << 20);
+    flow.await_turn(1 << 20, |wait| wait());
     std::thread::scope(|scope| {
-        let worker = scope.spawn(|| flow.await_turn(1));
+        let worker = scope.spawn(|| flow.await_turn(1, |wait| wait()));
         while !flow.next_in_line.is_locked() {
             assert!(!worker.is_finished(), "the cap did not hold it");
             std::thread::yield_now();

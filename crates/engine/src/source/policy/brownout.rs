@@ -9,6 +9,9 @@
 //! | meets the goal, or there is none | until the waste is a third |
 //! | is over it, and the guest writes faster than the link | until the waste is a half |
 //! | is over it, and the guest is slower than the link | for as long as the forecast falls, or until a round gains little with half the goal met |
+//!
+//! Tracking may also slow the guest, which then seems to converge well. Precopy ends at once if such a
+//! guest's brownout would meet the goal, or if its rounds cost it more work than they spare it.
 
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use decant_api::BrownoutMiss;
 
 use super::PrecopyStats;
 use super::meter::{Meter, Rates, cost};
+use super::slowdown::Slowdown;
 
 /// A postcopy this short is not worth another round.
 const BRIEF: Duration = Duration::from_millis(3);
@@ -39,6 +43,16 @@ const POOR_ROUND: f64 = 0.8;
 /// After such a round, a brownout of up to this share of the goal will do.
 const FLOOR_ALLOWANCE: f64 = 0.5;
 
+/// A guest that tracking slows is paused once its brownout is forecast at this share of the goal.
+const SLOWED_ALLOWANCE: f64 = 0.8;
+
+/// A second of sending in postcopy counts as this many of lost work. The guest may stand still for it, and
+/// depends on two hosts.
+const BROWNOUT_WEIGHT: u32 = 2;
+
+/// Precopy goes on after its best moment until the guest has lost at least this much more.
+const MIN_LOSS: Duration = Duration::from_millis(100);
+
 /// Rounds after which postcopy starts whatever the rates say.
 const MAX_ROUNDS: u8 = 64;
 
@@ -47,6 +61,8 @@ const MAX_ROUNDS: u8 = 64;
 pub enum Reason {
     Converged,
     GoalMet,
+    Slowed,
+    Costly,
     Wasteful,
     Forced,
     Outrun,
@@ -58,6 +74,8 @@ impl Reason {
         match self {
             Self::Converged => "it converged",
             Self::GoalMet => "the forecast brownout met the goal",
+            Self::Slowed => "tracking slowed the guest, and the forecast brownout met the goal",
+            Self::Costly => "further rounds cost the guest more work than they spared it",
             Self::Wasteful => "the guest rewrote too much of what was sent",
             Self::Forced => "postcopy was forced",
             Self::Outrun => "the guest writes faster than the link can send",
@@ -68,9 +86,9 @@ impl Reason {
     /// The cause to report if the brownout then misses its goal. `None` if the forecast met it.
     pub fn miss(self) -> Option<BrownoutMiss> {
         match self {
-            Self::Converged | Self::GoalMet | Self::Wasteful => None,
+            Self::Converged | Self::GoalMet | Self::Slowed | Self::Wasteful => None,
             Self::Forced => Some(BrownoutMiss::Forced),
-            Self::Outrun => Some(BrownoutMiss::DirtyRate),
+            Self::Outrun | Self::Costly => Some(BrownoutMiss::DirtyRate),
             Self::NoProgress => Some(BrownoutMiss::NoProgress),
         }
     }
@@ -146,6 +164,9 @@ pub struct Brownout {
     best: Option<Best>,
     /// The number of this round, and the missing pages as it began.
     round: (u8, u64),
+    /// The work that the guest had lost, and the sending that was left, when a switchover would have cost
+    /// it least.
+    cheapest: Option<(Duration, Duration)>,
 }
 
 /// The moment at which the fewest pages were missing.
@@ -159,7 +180,7 @@ struct Best {
 
 impl Brownout {
     pub fn new(goal: Option<Duration>) -> Self {
-        Self { goal, best: None, round: (0, u64::MAX) }
+        Self { goal, best: None, round: (0, u64::MAX), cheapest: None }
     }
 
     pub fn decide(
@@ -187,6 +208,30 @@ impl Brownout {
             // Precopy may progress again between bursts of writes, so give up only during one.
             Some(_) => (is_stuck && now.waste > MAX_LOAD).then_some(Reason::NoProgress),
         }
+    }
+
+    /// Weighs the work that the guest loses to tracking against what it would lose in postcopy.
+    pub fn weigh(
+        &mut self,
+        now: &Forecast,
+        slowdown: &Slowdown,
+        stats: &PrecopyStats,
+    ) -> Option<Reason> {
+        if !slowdown.is_felt() || stats.cold_left || stats.yielded {
+            self.cheapest = None;
+            return None;
+        }
+        if self.goal.is_some_and(|goal| now.brownout <= goal.mul_f64(SLOWED_ALLOWANCE)) {
+            return Some(Reason::Slowed);
+        }
+        let cost = |(lost, rest): (Duration, Duration)| lost + BROWNOUT_WEIGHT * rest;
+        let present = (slowdown.lost, now.rest);
+        let cheapest = self.cheapest.filter(|&earlier| cost(earlier) < cost(present));
+        let (lost, rest) = *self.cheapest.insert(cheapest.unwrap_or(present));
+        // Forecasts scatter, and a burst of writes may pass. So it takes a real loss to show that the best
+        // moment is over.
+        let has_waited = slowdown.lost - lost > (rest / 2).max(MIN_LOSS);
+        has_waited.then_some(Reason::Costly)
     }
 
     /// Whether a round has just ended that gained little. Its scans take as long however few pages

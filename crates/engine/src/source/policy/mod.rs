@@ -3,12 +3,14 @@
 //!
 //! The [`meter`] turns [`PrecopyStats`] into transfer and dirty rates. [`brownout`] decides if
 //! postcopy is allowed. If it is not, [`mod@never`] decides by the downtime limit, and sets the
-//! auto-converge throttle. [`tracking`] decides how dirty pages are found meanwhile.
+//! auto-converge throttle. [`tracking`] decides how dirty pages are found meanwhile, and
+//! [`slowdown`] measures what that costs the guest.
 
 mod brownout;
 mod meter;
 mod never;
 mod ration;
+mod slowdown;
 #[cfg(test)]
 mod tests;
 mod tracking;
@@ -17,12 +19,14 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use decant_api::{BrownoutMiss, Parameters, Postcopy};
+use decant_memory::Usage;
 use decant_protocol::Round;
 
 use self::brownout::{Brownout, Forecast, Reason};
 use self::meter::Meter;
 use self::never::Never;
 pub use self::ration::Ration;
+use self::slowdown::Slowdown;
 pub use self::tracking::{Costs, Tracking};
 
 /// A guest is hot if its writes need more than this share of the link.
@@ -75,6 +79,8 @@ pub struct PrecopyStats {
     pub is_link_cleared: bool,
     /// How long [`Decision::AwaitLink`] took, if the end of this round has had that answer already.
     pub link_wait: Option<Duration>,
+    /// What the VMM has used in its life.
+    pub guest: Usage,
 }
 
 /// Pages that were read, and the bytes that they came to on the wire.
@@ -111,6 +117,7 @@ pub struct Policy {
     pub tracking: Tracking,
     postcopy: Postcopy,
     meter: Meter,
+    slowdown: Slowdown,
     brownout: Brownout,
     never: Never,
     forecast: Forecast,
@@ -123,6 +130,7 @@ impl Policy {
             tracking: Tracking::new(missing),
             postcopy: parameters.postcopy,
             meter: Meter::new(missing),
+            slowdown: Slowdown::default(),
             brownout: Brownout::new(
                 Some(Duration::from_millis(parameters.max_brownout_ms))
                     .filter(|goal| !goal.is_zero()),
@@ -135,8 +143,9 @@ impl Policy {
 
     pub fn decide(&mut self, stats: PrecopyStats) -> Decision {
         self.meter.update(&stats);
+        self.slowdown.update(&stats);
         self.forecast = Forecast::new(&self.meter, &stats);
-        tracing::debug!(?stats, rates = ?self.meter.rates, forecast = ?self.forecast);
+        tracing::debug!(?stats, rates = ?self.meter.rates, forecast = ?self.forecast, slowdown = self.slowdown.share);
         let rest = self.forecast.rest;
         self.reason = match self.postcopy {
             Postcopy::Auto => {
@@ -144,7 +153,9 @@ impl Policy {
                 if self.tracking.is_finishing() && !stats.cold_left {
                     self.forecast.expect_full_pace();
                 }
-                self.brownout.decide(&self.forecast, &self.meter, &stats).filter(|_| !is_held_up)
+                let weighed = self.brownout.weigh(&self.forecast, &self.slowdown, &stats);
+                let decided = self.brownout.decide(&self.forecast, &self.meter, &stats);
+                decided.or(weighed).filter(|_| !is_held_up)
             }
             Postcopy::Force => self.forecast.forced(&stats),
             Postcopy::Never => return self.never.decide(&stats),
@@ -180,7 +191,7 @@ impl Policy {
 
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.
     pub fn is_brief(&self) -> bool {
-        matches!(self.reason, Some(Reason::Converged | Reason::GoalMet))
+        matches!(self.reason, Some(Reason::Converged | Reason::GoalMet | Reason::Slowed))
     }
 
     /// Whether the guest's writes take so much of the link that it needs all of it to converge.

@@ -22,6 +22,8 @@ struct Model {
     link: fn(f64) -> (f64, bool),
     /// What its path carried in its trial, or 0.
     path: f64,
+    /// The share of its time that the guest spends in the kernel: always, and once its hot memory is tracked.
+    in_kernel: (f64, f64),
 }
 
 const HOT: Model = Model {
@@ -32,6 +34,7 @@ const HOT: Model = Model {
     share: 1.0,
     link: |_| (1.0, false),
     path: 0.0,
+    in_kernel: (0.0, 0.0),
 };
 const OVERRUN: Model = Model { cold: 5.1, hot: 1.7, writes: |_| 1.6, sampled: 1.6, ..HOT };
 const DATABASE: Model = Model { cold: 0.0, hot: 8.0, share: 0.15, ..OVERRUN };
@@ -70,7 +73,7 @@ fn run_by(
         (model.cold + model.hot, meter::cost(model.share * WHOLE) / meter::cost(WHOLE));
     let mut policy = Policy::new(parameters, pages(all));
     let (mut unsent, mut stale, mut resent, mut round_left) = (all, 0.0, 0.0, all);
-    let mut round = 1;
+    let (mut round, mut guest) = (1, Usage::default());
     for step in 1..100_000 {
         let now = f64::from(step) * STEP;
         let (link, yielded) = (model.link)(now);
@@ -82,6 +85,11 @@ fn run_by(
         }
         let clean = (model.hot - unsent - stale).max(0.0);
         stale += clean * (1.0 - (-(model.writes)(now) * STEP / model.hot).exp());
+
+        let in_kernel = if unsent > model.hot { model.in_kernel.0 } else { model.in_kernel.1 };
+        guest.kernel_time += Duration::from_secs_f64(4.0 * STEP * in_kernel);
+        guest.faults += 5000;
+        guest.own_time += Duration::from_secs_f64(4.0 * STEP * (1.0 - in_kernel));
 
         let (first, resent) = (traffic(all - unsent, 1.0), traffic(resent, model.share));
         let stats = PrecopyStats {
@@ -101,6 +109,7 @@ fn run_by(
             round,
             path_rate: pages(model.path) as f64 * WHOLE,
             yielded,
+            guest,
             ..PrecopyStats::default()
         };
         let decision = decide(&mut policy, stats);
@@ -136,6 +145,24 @@ fn rounds_that_gain_little_end_once_half_the_goal_is_met() {
     let outcome = run(Model { writes: |_| 0.85, sampled: 0.85, ..HOT }, goal(200));
     assert_eq!(outcome.reason, Reason::GoalMet);
     assert!((0.07..=0.1).contains(&outcome.rest), "{outcome:?}");
+}
+
+#[test]
+fn a_guest_that_tracking_slows_is_paused_as_soon_as_its_goal_allows() {
+    let with = |in_kernel| run(Model { writes: |_| 0.3, in_kernel, ..HOT }, goal(100));
+    let [unslowed, slowed, always_in_kernel] = [(0.0, 0.0), (0.0, 0.5), (0.5, 0.5)].map(with);
+    assert_eq!((slowed.reason, always_in_kernel.reason), (Reason::Slowed, unslowed.reason));
+    assert!(slowed.rest <= 0.1 && slowed.precopy < unslowed.precopy, "{slowed:?} {unslowed:?}");
+}
+
+#[test]
+fn rounds_that_cost_the_guest_more_than_they_spare_it_end_though_they_would_converge() {
+    let with =
+        |in_kernel| run(Model { writes: |_| 0.85, sampled: 0.85, in_kernel, ..HOT }, goal(100));
+    let [unslowed, slowed] = [(0.0, 0.0), (0.0, 0.6)].map(with);
+    assert_eq!(slowed.reason, Reason::Costly);
+    let lost = |outcome: &Outcome| 0.6 * (outcome.precopy - HOT.cold) + outcome.rest;
+    assert!(lost(&slowed) < 0.8 * lost(&unslowed), "{slowed:?} {unslowed:?}");
 }
 
 #[test]

@@ -21,9 +21,6 @@ const BRIEF: Duration = Duration::from_millis(3);
 /// Going over to pages takes one whole round, and holds up the switchover for no more than this many.
 const FINISH_ROUNDS: u8 = 3;
 
-/// With fewer cores to spare than this, comparing would take them from the sending.
-const SPARE_CORES: f64 = 2.0;
-
 #[derive(Default)]
 pub struct Tracking {
     /// The pages of data, which the first round sends.
@@ -44,8 +41,6 @@ pub struct Costs {
     pub faults: u64,
     /// For how long other moves had the link.
     pub held: Duration,
-    /// How many of its cores the agent has left idle, on average.
-    pub spare_cores: f64,
 }
 
 impl Tracking {
@@ -83,7 +78,7 @@ impl Tracking {
     }
 
     fn compares(&self) -> bool {
-        self.finish.is_none() && self.latest.spare_cores >= SPARE_CORES
+        self.finish.is_none()
     }
 
     /// Starts the finish once a round's comparison would outlast its sending, which takes `rest`.
@@ -104,7 +99,7 @@ mod tests {
     const PASS: u64 = 100 * FAULT_WINDOW;
 
     fn costs(windows: u64, faults: u64) -> Costs {
-        Costs { sent: windows * FAULT_WINDOW, faults, held: Duration::ZERO, spare_cores: 8.0 }
+        Costs { sent: windows * FAULT_WINDOW, faults, held: Duration::ZERO }
     }
 
     fn after(costs: &[Costs]) -> Tracking {
@@ -129,12 +124,6 @@ mod tests {
         assert!(!after(&[costs(1, 500), costs(2, 1000)]).spares_reads());
         assert!(after(&[costs(1, 0), costs(2, 1000), costs(3, 1000)]).spares_reads());
         assert!(!after(&[Costs { held: BRIEF, ..costs(1, 1000) }]).spares_reads());
-    }
-
-    #[test]
-    fn an_agent_that_is_short_of_cores_compares_nothing() {
-        let tracking = after(&[Costs { spare_cores: 1.0, ..costs(1, 1000) }]);
-        assert_eq!((tracking.hot_spacing(), tracking.spares_reads()), (None, false));
     }
 
     #[test]
