@@ -66,7 +66,7 @@ bench-drain: build installed-packages trixie
 bench-stream: build test-packages test-guests
 	$(SUDO) env SUITE=$(DEBIAN) checks/bench/stream-speed.sh $(BENCH)
 
-# Dumps of six real guests, side by side. For some only: make corpus CORPUS='pgshop jvm'. See docs/corpus.md.
+# Dumps of real guests, side by side. For some only: make corpus CORPUS='pgshop jvm'. See docs/corpus.md.
 corpus: corpus-packages
 	printf '%s\n' $(CORPUS) | xargs -P 0 -I {} $(SUDO) guests/corpus/build {} $(CORPUS_CACHE)/{}.zst
 

@@ -61,6 +61,17 @@ impl Dump {
         random.random_range(0..=(self.0.size() / PAGE_BYTES) as u64 - pages)
     }
 
+    /// The same, but `None` for `noise_share` of the draws, whose pages are to be random.
+    pub fn draw_unless_noise(
+        &self,
+        pages: u64,
+        noise_share: f64,
+        random: &mut Generator,
+    ) -> Option<u64> {
+        let is_noise = noise_share > 0.0 && random.random_bool(noise_share);
+        (!is_noise).then(|| self.draw(pages, random))
+    }
+
     /// Copies bytes out, from `offset` within `page` on.
     pub fn read(&self, page: u64, offset: usize, into: &mut [u8]) {
         self.0.read(page as usize * PAGE_BYTES + offset, into);

@@ -106,7 +106,7 @@ impl Memory {
             let mut random = draw::generator([self.seed(), chunk.start, 1]);
             let written_ms = wrapping_ms(clock::now());
             let run = self.draw_dump_pages(RUN_PAGES, &mut random);
-            for (number, from) in chunk.zip(run..) {
+            for (number, from) in chunk.zip((0..).map(|place| run.map(|first| first + place))) {
                 if !self.starts_stamped(number) {
                     if self.guest.zero_touched {
                         self.touch(number);
@@ -195,15 +195,21 @@ impl Memory {
         checked.into_inner()
     }
 
-    /// The first of that many consecutive pages of the dump. Without one, nothing is drawn.
-    fn draw_dump_pages(&self, pages: u64, random: &mut Generator) -> u64 {
-        self.dump.as_ref().map_or(0, |dump| dump.draw(pages, random))
+    /// The first of that many consecutive pages of the dump, unless they are to be random.
+    fn draw_dump_pages(&self, pages: u64, random: &mut Generator) -> Option<u64> {
+        self.dump.as_ref()?.draw_unless_noise(pages, self.guest.noise_share, random)
     }
 
     /// Fills whole lines of `page` with the same lines of the dump's page `from`, or at random.
-    fn put_data(&self, page: &mut Page, bytes: Range<usize>, from: u64, random: &mut Generator) {
-        match &self.dump {
-            Some(dump) => dump.read(from, bytes.start, &mut page.bytes[bytes]),
+    fn put_data(
+        &self,
+        page: &mut Page,
+        bytes: Range<usize>,
+        from: Option<u64>,
+        random: &mut Generator,
+    ) {
+        match self.dump.as_ref().zip(from) {
+            Some((dump, from)) => dump.read(from, bytes.start, &mut page.bytes[bytes]),
             None => page.scribble(bytes, self.guest.data_words(), random),
         }
     }

@@ -18,7 +18,7 @@ use crate::history::Harm;
 use crate::operator::{Drainer, recovery};
 use crate::progress::progress;
 use crate::sandbox::DIRECTORY;
-use crate::testbed::{Options, Testbed};
+use crate::testbed::{Options, Tenants, Testbed};
 use crate::verdict::{self, Accounts, Ending, Evidence, Report, Violation};
 use crate::workload::Fleet;
 use sampler::Sampler;
@@ -49,6 +49,7 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     let testbed = Testbed::start(fleet, options)?;
     let (fleet, booted) = (&testbed.fleet, testbed.boot()?);
     let (sampler, faults) = (Sampler::start(fleet, testbed.log.clone())?, Faults::arm(&testbed));
+    let tenants = Tenants::start(&testbed)?;
     clock::sleep_until(booted + fleet.warmup_s);
 
     let stamped_pages = stamped_pages(fleet)?;
@@ -56,10 +57,12 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
     if let Some(reserve) = reserve {
         reserve.release(testbed.clone());
     }
-    let before = accounts(&testbed)?;
+    let (before, work_before) = (accounts(&testbed)?, tenants.work());
     let mut violations = Vec::new();
     let ending = drain(&testbed, manner, &mut violations)?;
-    let accounts = accounts(&testbed)?.since(&before);
+    let (accounts, tenants_lost) =
+        (accounts(&testbed)?.since(&before), tenants.losses(&work_before));
+    drop(tenants);
 
     clock::sleep_until(clock::now() + fleet.settle_s);
     faults.disarm();
@@ -80,6 +83,7 @@ pub fn run(fleet: Fleet, options: Options, manner: Manner) -> Result<Report> {
         ending,
         stamped_pages,
         accounts,
+        tenants_lost,
         agent_peak_mib,
         readings,
         unthrottled,

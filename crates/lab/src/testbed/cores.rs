@@ -1,5 +1,7 @@
 //! Sets cores aside for the agents of hosts that have `cores`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -55,6 +57,11 @@ impl Pinning {
         if self.own.is_empty() { &self.shared } else { &self.own }
     }
 
+    /// For how long the agent's cores have been idle, on average.
+    pub fn idle_time(&self) -> Option<Duration> {
+        Some(decant_memory::idle_time(&set_of(self.agent()))? / self.agent().len() as u32)
+    }
+
     /// A guest's command, made to leave the cores that it inherits from the agent.
     pub fn guest(&self, command: &[&str]) -> Vec<String> {
         let shared = self.shared.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
@@ -66,7 +73,11 @@ impl Pinning {
 
 /// `None` is the calling thread.
 fn keep_to(thread: Option<Pid>, cores: &[usize]) -> Result<()> {
+    Ok(sched_setaffinity(thread, &set_of(cores))?)
+}
+
+fn set_of(cores: &[usize]) -> CpuSet {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
-    Ok(sched_setaffinity(thread, &set)?)
+    set
 }

@@ -191,6 +191,11 @@ impl Host {
         self.pinning.admit(thread)
     }
 
+    /// For how long its agent's cores have been idle, on average.
+    pub fn idle_time(&self) -> Option<Duration> {
+        self.pinning.idle_time()
+    }
+
     /// Moves a guest's thread off the cores that it inherited from the agent.
     pub fn unpin(&self, thread: Pid) -> Result<()> {
         self.pinning.release(thread)

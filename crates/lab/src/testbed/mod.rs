@@ -17,6 +17,7 @@ mod observers;
 mod options;
 mod rps;
 mod shaper;
+mod tenants;
 mod trust;
 
 use std::cell::OnceCell;
@@ -45,6 +46,7 @@ pub use link::{Flows, Heal, Link};
 pub use machine::Machine;
 pub(crate) use netns::{ip, tool};
 pub use options::{Options, Store};
+pub use tenants::{Losses, Tenants};
 pub use trust::Trust;
 
 use crate::clock::{self, Seconds};

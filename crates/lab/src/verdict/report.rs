@@ -8,6 +8,7 @@ use super::progress::crawled;
 use super::{Ending, Readings, Violation, figures, violations};
 use crate::clock::Seconds;
 use crate::history::{FaultState, History, VmHistory};
+use crate::testbed::Losses;
 use crate::workload::{Fault, Fleet, Kind, Outcome, Vm};
 
 const GIB: f64 = (1 << 30) as f64;
@@ -22,6 +23,8 @@ pub struct Evidence {
     pub stamped_pages: u64,
     /// What was used during the drain.
     pub accounts: Accounts,
+    /// What the drain cost the VMs that stay.
+    pub tenants_lost: Losses,
     /// The largest agent's own memory.
     pub agent_peak_mib: f64,
     /// Each VM's meters, in the fleet's order.
@@ -64,6 +67,7 @@ pub struct Report {
     pub wire_bytes: u64,
     pub cpu_s_per_gib: Option<f64>,
     pub agent_peak_mib: f64,
+    pub tenants_lost: Losses,
     pub vms: Vec<VmReport>,
 }
 
@@ -143,6 +147,7 @@ impl Report {
             wire_bytes,
             cpu_s_per_gib: bytes.map(|bytes| round(accounts.agents_cpu / (bytes / GIB))),
             agent_peak_mib: round(evidence.agent_peak_mib),
+            tenants_lost: evidence.tenants_lost,
             violations,
             problems,
             faults,

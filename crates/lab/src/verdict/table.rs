@@ -43,6 +43,10 @@ impl Display for Report {
             figure(self.cpu_s_per_gib, 2, " CPU-s a GiB"),
             self.agent_peak_mib,
         )?;
+        self.tenants_lost
+            .describe()
+            .iter()
+            .try_for_each(|losses| writeln!(f, "tenants  {losses}"))?;
         for fault in &self.faults {
             let fate = match (fault.fired_s, fault.acted) {
                 (None, _) => "NEVER FIRED".into(),

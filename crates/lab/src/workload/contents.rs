@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::{Invalid, require};
 
 /// The dumps that `guests/corpus/recipes` can build.
-pub const CORPUS: [&str; 6] = ["pgbench", "pgshop", "redis", "jvm", "build", "nginx"];
+pub const CORPUS: [&str; 8] =
+    ["pgbench", "pgshop", "redis", "jvm", "build", "nginx", "mariadb", "python"];
 
 /// Where the data in a guest's pages comes from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

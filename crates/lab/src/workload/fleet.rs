@@ -55,6 +55,8 @@ pub struct Host {
     #[serde(skip)]
     pub shares_cores: bool,
     #[serde(default)]
+    pub tenants: u16,
+    #[serde(default)]
     pub mismatched: bool,
 }
 

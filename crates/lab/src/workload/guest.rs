@@ -28,6 +28,8 @@ pub struct Guest {
     pub entropy: Option<f64>,
     #[serde(default)]
     pub contents: Contents,
+    #[serde(default)]
+    pub noise_share: f64,
     #[serde(default, rename = "group")]
     pub groups: Vec<Group>,
 }
@@ -130,6 +132,7 @@ impl Guest {
         let sized = (1..=MAX_MEMORY_MIB).contains(&self.memory_mib);
         require(sized, format_args!("`memory_mib` must be from 1 to {MAX_MEMORY_MIB}"))?;
         share("zero_share", self.zero_share)?;
+        share("noise_share", self.noise_share)?;
         require(self.zero_run > 0, "`zero_run` must be 1 or more")?;
         if let Some(entropy) = self.entropy {
             share("entropy", entropy)?;

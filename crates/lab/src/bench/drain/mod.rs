@@ -2,6 +2,7 @@
 //!
 //! `docs/bench.md` has the method, and `journal/drain-against-virsh.md` the search for virsh's settings.
 
+mod drawn;
 mod report;
 mod scene;
 mod trial;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::virsh::Tuning;
 use crate::bench::results::median_and_highest;
 use crate::clock::Seconds;
+use crate::testbed::Losses;
 
 /// How often the source's link is read.
 pub const LINK_INTERVAL: Seconds = 0.1;
@@ -41,7 +42,11 @@ pub struct Run {
     pub(super) figures: Figures,
     /// The share of the source's link that was used, in each [`LINK_INTERVAL`].
     pub(super) link_use: Vec<f64>,
+    /// The same of the source's cores, and of the first destination's.
+    pub(super) source_cores_use: Vec<f64>,
+    pub(super) destination_cores_use: Vec<f64>,
     pub(super) agent_peak_mib: f64,
+    pub(super) tenants_lost: Losses,
     pub(super) wrong_pages: u64,
     pub(super) moves: Vec<Move>,
 }
@@ -72,6 +77,8 @@ pub struct Move {
     pub ended_s: Seconds,
     pub pause_ms: f64,
     pub lost_work_s: Seconds,
+    /// The share of its pace that the guest kept in each [`LINK_INTERVAL`] before its pause.
+    pub pace: Vec<f64>,
     /// What the source's agent says, from which no other figure comes.
     pub stats: Option<Stats>,
 }
@@ -135,13 +142,31 @@ impl Run {
         moves.sort_by(|one, other| one.started_s.total_cmp(&other.started_s));
         let head = "domain,to,tries,started,copying,paused,ended,pause ms,lost s,sent GB,rounds";
         let mut text = table(head, moves.into_iter().map(Move::cells)).to_string();
-        text += "\nThe link's use, in percent for each tenth of a second:";
-        for (second, shares) in self.link_use.chunks((1.0 / LINK_INTERVAL) as usize).enumerate() {
-            text += &format!("\n{second:3} s ");
-            text.extend(shares.iter().map(|share| format!("{:4.0}", share * 100.0)));
+        text += "\nPercent in each tenth of a second: of the link, the source's cores and a destination's:";
+        text +=
+            &percentages(&[&self.link_use, &self.source_cores_use, &self.destination_cores_use]);
+        let losses = |one: &&Move, other: &&Move| one.lost_work_s.total_cmp(&other.lost_work_s);
+        if let Some(Move { vm, pace, .. }) = self.moves.iter().max_by(losses) {
+            text += &format!("\nThe pace of {vm}, which lost most, until its pause:");
+            text += &percentages(&[pace]);
         }
         text
     }
+}
+
+/// A line for each second, with these series side by side. They are of one length.
+fn percentages(series: &[&[f64]]) -> String {
+    let (mut text, width) = (String::new(), (1.0 / LINK_INTERVAL) as usize);
+    for second in 0..series[0].len().div_ceil(width) {
+        let cells = |shares: &&[f64]| {
+            let shares = shares.iter().skip(second * width).take(width);
+            let cells = String::from_iter(shares.map(|share| format!("{:4.0}", share * 100.0)));
+            format!("{cells:0$}", 4 * width)
+        };
+        let line = Vec::from_iter(series.iter().map(cells)).join("  |");
+        text += &format!("\n{second:3} s {}", line.trim_end());
+    }
+    text
 }
 
 impl Move {
@@ -164,6 +189,11 @@ impl fmt::Display for Report {
         let movers = [("decant", &self.decant), ("virsh", &self.virsh)];
         let rows = movers.into_iter().filter_map(|(name, runs)| Some(runs.as_ref()?.cells(name)));
         writeln!(f, "{}\n\nMedians, with the worst run in brackets.", table(head, rows))?;
+        for (name, runs) in movers {
+            let runs = runs.iter().flat_map(|runs| &runs.runs);
+            runs.filter_map(|run| run.tenants_lost.describe())
+                .try_for_each(|losses| writeln!(f, "Under {name}, {losses}."))?;
+        }
         if self.virsh.is_some() {
             writeln!(f, "virsh had {}.", self.virsh_settings)?;
         }

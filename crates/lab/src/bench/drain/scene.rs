@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::drawn;
 use crate::draw;
 use crate::libvirt::HOSTS;
 use crate::qemu::metal::replay;
-use crate::workload::{Fleet, Host, Invalid};
+use crate::workload::{Fleet, Host, Invalid, Vm};
 
 /// The host that is drained.
 pub const SOURCE: &str = HOSTS[0];
@@ -21,16 +22,27 @@ const SHARED_CORES: usize = 16;
 pub struct Scene {
     /// Every link's rate
     #[arg(long, value_name = "N", default_value_t = 25.0)]
-    pub link_gbit: f64,
+    link_gbit: f64,
     /// What the guests hold
     #[arg(long, value_enum, default_value_t = Contents::Random)]
     contents: Contents,
     /// Take the guests of this fleet file's drained hosts instead; see docs/workloads.md
     #[arg(long, value_name = "FILE", conflicts_with = "contents")]
     workload: Option<PathBuf>,
+    /// Draw this many unlike guests instead, and others in each turn
+    #[arg(long, value_name = "N", conflicts_with_all = ["contents", "workload"],
+        value_parser = clap::value_parser!(u64).range(1..=16))]
+    draw: Option<u64>,
     /// Divide each guest's RAM by this. Undivided, a run needs 60 GiB, or 75 with real memory
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=32))]
     scale: u64,
+    /// Divide each guest's RAM and pace, and the links' rate, by this. Times stay as they are, and each
+    /// core stands for this many
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=32))]
+    shrink: u32,
+    /// Threads that never idle on each host's cores, which stand for the vCPUs of VMs that stay
+    #[arg(long, default_value_t = 0)]
+    tenants: u16,
     /// Each host's cores for all but the vCPUs; 0 for no limit
     #[arg(long, default_value_t = 8)]
     cores: u16,
@@ -45,6 +57,10 @@ enum Contents {
     Random,
     /// As in workloads/real/real-host.toml
     Real,
+    /// The same, but a quarter of each guest is noise, as in workloads/real/mixed-host.toml
+    Mixed,
+    /// Dumps that no codec was tuned on, as in workloads/real/untuned-host.toml
+    Untuned,
 }
 
 impl Scene {
@@ -53,6 +69,8 @@ impl Scene {
         let built_in = match self.contents {
             Contents::Random => include_str!("../../../../../workloads/host.toml"),
             Contents::Real => include_str!("../../../../../workloads/real/real-host.toml"),
+            Contents::Mixed => include_str!("../../../../../workloads/real/mixed-host.toml"),
+            Contents::Untuned => include_str!("../../../../../workloads/real/untuned-host.toml"),
         };
         let file = match &self.workload {
             Some(path) => Fleet::read(path)?,
@@ -60,9 +78,20 @@ impl Scene {
         };
         let mut vms = file.vms.clone();
         vms.retain(|vm| file.drains(&vm.host));
+        if let Some(count) = self.draw {
+            let guest = |number| drawn::guest(draw::hash([seed, number, 0]));
+            let vm = |number| Vm {
+                name: format!("drawn-{number}"),
+                guest: guest(number),
+                ..vms[0].clone()
+            };
+            vms = (0..count).map(vm).collect();
+        }
         for (vm, number) in vms.iter_mut().zip(0..) {
             vm.host = SOURCE.into();
-            vm.guest.memory_mib = (vm.guest.memory_mib / self.scale).next_multiple_of(2);
+            let divisor = self.scale * u64::from(self.shrink);
+            vm.guest.memory_mib = (vm.guest.memory_mib / divisor).next_multiple_of(2);
+            vm.guest.groups.iter_mut().for_each(|group| group.rate /= f64::from(self.shrink));
             vm.guest.seed = draw::hash([seed, number]) as i64;
             let checked = replay::check(&vm.guest).and_then(|()| vm.guest.validate());
             checked.map_err(|error| error.within(format_args!("VM `{}`", vm.name)))?;
@@ -75,8 +104,13 @@ impl Scene {
         Ok(Fleet { drain, hosts, vms, faults: Vec::new(), patch_s: 0.0, ..file })
     }
 
+    /// The rate that the links really have.
+    pub fn link_gbit(&self) -> f64 {
+        self.link_gbit / f64::from(self.shrink)
+    }
+
     fn hosts(&self, capacity_mib: u64) -> Result<Vec<Host>> {
-        let (link_gbit, cores) = (self.link_gbit, usize::from(self.cores));
+        let (link_gbit, cores) = (self.link_gbit(), usize::from(self.cores));
         if !(0.01..=1000.0).contains(&link_gbit) {
             return Err(Invalid::new("--link-gbit must be from 0.01 to 1000").into());
         }
@@ -91,7 +125,14 @@ impl Scene {
         let is_short = count * cores + SHARED_CORES > machine;
         let host = |number| {
             let shares_cores = is_short && number > 1;
-            Host { link_gbit, cores, shares_cores, ..Host::new(HOSTS[number], capacity_mib) }
+            let tenants = if shares_cores { 0 } else { self.tenants };
+            Host {
+                link_gbit,
+                cores,
+                shares_cores,
+                tenants,
+                ..Host::new(HOSTS[number], capacity_mib)
+            }
         };
         Ok((0..count).map(host).collect())
     }

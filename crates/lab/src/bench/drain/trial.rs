@@ -21,7 +21,7 @@ use crate::progress::progress;
 use crate::qemu::metal::{Mailbox, replay};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
-use crate::testbed::Options;
+use crate::testbed::{Options, Tenants};
 use crate::threads::side_by_side;
 use crate::verdict::Ending;
 use crate::workload::Vm;
@@ -42,6 +42,17 @@ struct Account {
     commands: BTreeMap<String, Range<Seconds>>,
 }
 
+/// The source's counters at one moment of the drain.
+struct Reading {
+    at: Seconds,
+    /// The bytes that its link has carried.
+    sent: u64,
+    /// For how long its cores have been idle on average, and those of the first destination.
+    idle: [Seconds; 2],
+    /// Each guest's, until its QEMU there is gone.
+    operations: Vec<Option<u64>>,
+}
+
 /// Call it once, in a sandbox.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
     // The last release knows these settings too.
@@ -52,23 +63,29 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
     let listeners = side_by_side(rig.hosts(), |host| Printed::on(&rig, host))?;
     let mailboxes = boot(&rig, trial.virsh)?;
     let reserve = Reserve::of(fleet.vms.iter().map(|vm| vm.guest.memory_mib << 20).sum(), 0)?;
+    let tenants = Tenants::start(&rig.testbed)?;
     clock::sleep(fleet.warmup_s);
 
     let nonzero_bytes = mailboxes.iter().map(Mailbox::nonzero_bytes).sum::<Result<u64>>()? as f64;
-    let lags = side_by_side(fleet.vms.iter().zip(mailboxes), |(vm, mailbox)| lag(vm, &mailbox))?;
+    let lags = side_by_side(fleet.vms.iter().zip(&mailboxes), |(vm, mailbox)| lag(vm, mailbox))?;
     reserve.into_iter().for_each(|reserve| qemus.clone().feed(reserve));
-    let cpu_before = qemus.movers_cpu();
-    let (account, sent_bytes) = watching_link(&rig, || drain(&rig, trial.virsh))?;
-    let cpu_s = qemus.movers_cpu() - cpu_before;
+    let (cpu_before, work_before) = (qemus.movers_cpu(), tenants.work());
+    let (account, readings) = watching(&rig, &mailboxes, || drain(&rig, trial.virsh))?;
+    let (cpu_s, tenants_lost) = (qemus.movers_cpu() - cpu_before, tenants.losses(&work_before));
+    drop((tenants, mailboxes));
+    let sent_bytes = Vec::from_iter(readings.windows(2).map(|pair| pair[1].sent - pair[0].sent));
 
     clock::sleep_until(account.time.end + 1.0);
     let events = await_news(&rig, &listeners, trial.virsh.is_none())?;
     let follow = |(vm, lag_before)| follow(&rig, vm, lag_before, &account, &events);
-    let (moves, mailboxes): (Vec<_>, Vec<_>) =
+    let (mut moves, mailboxes): (Vec<_>, Vec<_>) =
         side_by_side(fleet.vms.iter().zip(lags), follow)?.into_iter().unzip();
+    for (place, (vm, record)) in fleet.vms.iter().zip(&mut moves).enumerate() {
+        record.pace = pace(vm, place, &readings, account.time.start + record.paused_s);
+    }
 
     let (drain_s, link_rate) =
-        (account.time.end - account.time.start, trial.scene.link_gbit * 125e6);
+        (account.time.end - account.time.start, trial.scene.link_gbit() * 125e6);
     let worst = |figure: fn(&Move) -> f64| moves.iter().map(figure).fold(0.0, f64::max);
     Ok(Run {
         figures: Figures {
@@ -81,7 +98,10 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
             link_idle_s: drain_s - sent_bytes.iter().sum::<u64>() as f64 / link_rate,
         },
         link_use: sent_bytes.iter().map(|&it| it as f64 / link_rate / LINK_INTERVAL).collect(),
+        source_cores_use: cores_use(&readings, 0),
+        destination_cores_use: cores_use(&readings, 1),
         agent_peak_mib: rig.testbed.hosts.iter().map(|it| it.agent.peak_mib()).fold(0.0, f64::max),
+        tenants_lost,
         wrong_pages: side_by_side(fleet.vms.iter().zip(&mailboxes), sweep)?.iter().sum(),
         moves,
     })
@@ -143,24 +163,47 @@ fn drain(rig: &Rig, virsh: Option<Tuning>) -> Result<Account> {
     Ok(Account { time: started..history.drained[SOURCE], commands: BTreeMap::new() })
 }
 
-/// Also returns the bytes that the source sent in each [`LINK_INTERVAL`] meanwhile.
-fn watching_link<T: Send>(
+/// Also returns a reading from before the work, and one for each [`LINK_INTERVAL`] of it.
+fn watching<T: Send>(
     rig: &Rig,
+    mailboxes: &[Mailbox],
     work: impl FnOnce() -> Result<T> + Send,
-) -> Result<(T, Vec<u64>)> {
-    let read = || rig.testbed.host(SOURCE).with_link(|link| link.sent_bytes());
-    let (started, mut before, mut sent) = (clock::now(), read()?, Vec::new());
+) -> Result<(T, Vec<Reading>)> {
+    let read = || {
+        let sent = rig.testbed.host(SOURCE).with_link(|link| link.sent_bytes())?;
+        let operations = mailboxes.iter().map(|mailbox| mailbox.operations().ok()).collect();
+        let idle =
+            [0, 1].map(|at| rig.testbed.hosts[at].idle_time().unwrap_or_default().as_secs_f64());
+        anyhow::Ok(Reading { at: clock::now(), sent, idle, operations })
+    };
+    let mut readings = vec![read()?];
     thread::scope(|scope| {
         let worker = scope.spawn(work);
         loop {
-            clock::sleep_until(started + LINK_INTERVAL * (sent.len() + 1) as f64);
-            let (has_ended, now) = (worker.is_finished(), read()?);
-            sent.push(now - std::mem::replace(&mut before, now));
+            clock::sleep_until(readings[0].at + LINK_INTERVAL * readings.len() as f64);
+            let has_ended = worker.is_finished();
+            readings.push(read()?);
             if has_ended {
-                return Ok((worker.join().expect("it does not panic")?, sent));
+                return Ok((worker.join().expect("it does not panic")?, readings));
             }
         }
     })
+}
+
+/// The share of a host's cores that was busy between each two readings.
+fn cores_use(readings: &[Reading], host: usize) -> Vec<f64> {
+    let idle =
+        |pair: &[Reading]| (pair[1].idle[host] - pair[0].idle[host]) / (pair[1].at - pair[0].at);
+    readings.windows(2).map(|pair| (1.0 - idle(pair)).max(0.0)).collect()
+}
+
+/// The share of its pace that the guest at `place` kept between each two readings before its pause.
+fn pace(vm: &Vm, place: usize, readings: &[Reading], paused: Seconds) -> Vec<f64> {
+    let share = |pair: &[Reading]| {
+        let done = pair[1].operations[place]?.checked_sub(pair[0].operations[place]?)?;
+        Some(done as f64 / replay::rate(&vm.guest) / (pair[1].at - pair[0].at))
+    };
+    readings.windows(2).take_while(|pair| pair[1].at < paused).map_while(share).collect()
 }
 
 /// Returns each host's events, once the lab has heard of every move's end.
@@ -227,6 +270,7 @@ fn follow(
         ended_s: ended_s?,
         pause_ms: (resumed - paused) * 1e3,
         lost_work_s,
+        pace: Vec::new(),
         stats: source.map(|it| it.stats.clone()),
     };
     Ok((record, mailbox))

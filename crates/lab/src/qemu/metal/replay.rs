@@ -111,8 +111,10 @@ impl Mailbox {
             let mut data = vec![0; RUN_BYTES as usize];
             runs.iter().try_for_each(|&run| {
                 let mut random = draw::generator([guest.seed as u64, run]);
-                match dump {
-                    Some(dump) => dump.read(dump.draw(RUN_PAGES, &mut random), 0, &mut data),
+                let draw =
+                    |dump: &Dump| dump.draw_unless_noise(RUN_PAGES, guest.noise_share, &mut random);
+                match dump.zip(dump.and_then(draw)) {
+                    Some((dump, first)) => dump.read(first, 0, &mut data),
                     None => random.fill(&mut data[..]),
                 }
                 self.write_ram(run * RUN_BYTES, &data)?;
