@@ -10,9 +10,8 @@ The number of hosts and VMs is Kestrel's: 4,800 VMs, twelve to a host, with 10% 
 It is 1/400 of that (1,280 MiB in VMs of 10 to 320 MiB, none of which compresses), on links of 250 Mbit/s, and a reboot takes 15 s. So each time is about a quarter of the real one, but a move's fixed costs are not.
 The guests are the lab's programs, not libvirt's domains. Traffic went through tunnels that use the machines' own cores, and their processors were mixed. The checker replayed 19 billion reads, and found no wrong page and no second copy.
 
-**It took 791 s. The limit is 339 s,** so that is 2.33 times the limit.
-The limit counts the spare memory, 57,600 MiB, as the scarce thing. A host takes 1,424 MiB of it for 15 s while it is away, and on average half of its 1,280 MiB for the 42.9 s that its link needs: 400 × (1,424 × 15 + 640 × 42.9) / 57,600.
-A planner that holds a whole host's room for the whole turn has a floor of 579 s: ten turns of 57.9.
+**It took 791 s. The limit is 579 s,** so that is 1.37 times the limit.
+The spare memory, 57,600 MiB, is what is scarce: it lets 40 hosts be out at once. So there are ten turns, each of the 42.9 s that a link needs for 1,280 MiB, and 15 s away.
 
 | hosts, in s | half | 90% | the last |
 | --- | --- | --- | --- |
@@ -48,10 +47,12 @@ The two slowest drains, of over 100 s, were in the first turn.
 
 | what stands between the run and the limit | factor | evidence |
 | --- | --- | --- |
-| A drain's whole room is booked from its first second | 1.71 | 579 against 339. Of the room that the 27 draining hosts hold, about half is empty. |
 | Fewer hosts are out than the room allows | 1.14 | 35.4 against 40.4. |
 | Hosts are filled before their turn | 1.08 | The middle drain carried 1,424 MiB, not 1,280. |
 | The last turn is not full; a drain's own overhead; the checks | 1.11 | The remainder. A drain takes 1.04 of its bytes' time, and a return 1.4 s more than the reboot. |
+
+**A wrong guess.** We first put the limit at 339 s, since a draining host is on average half empty, and meant to book room only as each move needs it. But a host that comes back empty fills at one link's rate too.
+So while a source's room comes free, as much waits at its destination, whoever has booked it. Only faster moves shorten the turn.
 
 **A wrong start.** With the links capped outside the hosts, and no queue in their own qdisc, one source put 1.41 times the cap on its interface, and took 70 s for 43 s of bytes. Its scheduler took every path for a slow one, and ran twelve moves side by side.
 The run above has a `tbf` on each host, as a real card has a queue. A host behind a policer may meet the same; that was seen once, and not traced.
