@@ -415,6 +415,16 @@ pub enum Bench {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Measure how long the clients of Linux guests hear nothing, while their hosts are drained
+    Outage {
+        #[command(flatten)]
+        settings: libvirt::outage::Settings,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Measure how long a huge, sparse KVM guest stalls as tracking starts, and after a cancel
     Stalls {
         /// The VM's RAM, of which the guest uses 256 MiB

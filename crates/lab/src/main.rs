@@ -126,6 +126,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             let comparison = night::calibration::compare(sample, testbed.options()?)?;
             print(&comparison, comparison.ok, json)
         }
+        Command::Bench { other: Some(Bench::Outage { settings, json, testbed }), .. } => {
+            let report = libvirt::outage::measure(&settings, testbed.options()?)?;
+            print(&report, report.ok, json)
+        }
         Command::Bench {
             other: Some(Bench::Stalls { memory_gib, repeats, json, testbed }),
             ..

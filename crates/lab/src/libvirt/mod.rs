@@ -12,6 +12,7 @@ mod inspection;
 pub mod kinds;
 mod metal;
 mod moves;
+pub mod outage;
 mod rig;
 mod storage_server;
 pub mod strikes;

@@ -63,3 +63,16 @@ fn the_guest_notices_a_changed_byte_and_a_whole_page_that_is_not_the_latest() {
         assert_eq!(mailbox.sweep().unwrap(), 2);
     });
 }
+
+#[test]
+fn a_guests_clients_outlive_a_drain_and_time_its_outage() {
+    let mut bench = lab(&["bench", "outage", "--json", "--moves=1", "--guests=1"]);
+    let output = bench.arg("--virsh-moves=0").output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["downtime_ms"]["count"], 1, "{report}");
+    for client in ["ping_ms", "tcp_ms"] {
+        let silences = &report["decant"][client];
+        assert!(silences["count"] == 1 && silences["worst"].as_f64().unwrap() > 0.0, "{report}");
+    }
+}

@@ -194,6 +194,8 @@ pub struct Domain {
     pub vcpus: u64,
     /// Tells its addresses and UUID from the others'.
     number: u8,
+    /// Its guest checks little, and so answers its clients at once.
+    is_idle: bool,
 }
 
 impl Domain {
@@ -202,7 +204,12 @@ impl Domain {
         let name = format!("{kind:?}{number}").to_lowercase();
         // Each queue is used from a vCPU of its own.
         let vcpus = vcpus.max(kind.checked_queues().into());
-        Self { name, kind, memory_mib, vcpus, number }
+        Self { name, kind, memory_mib, vcpus, number, is_idle: false }
+    }
+
+    /// A plain one, whose guest mostly waits for its clients.
+    pub fn idle(number: u8) -> Self {
+        Self { is_idle: true, ..Self::typical(number, Kind::Plain) }
     }
 
     /// With the least RAM and vCPUs that show what its kind is for.
@@ -259,6 +266,7 @@ impl Domain {
     pub(super) fn cmdline(&self) -> String {
         let cmdline = linux::cmdline(self.address(), self.checked_mib());
         match self.kind.checked_queues() {
+            0 if self.is_idle => format!("{cmdline} work=serve"),
             0 => cmdline,
             queues => format!("{cmdline} queues={queues}"),
         }
