@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - QEMU: [device state, disk locks and the pause](qemu-device-state.md); [direct I/O](direct-io.md); [its sandbox](qemu-sandbox.md); [guests that it has stopped](stopped-guests.md); [newer versions](newer-qemu.md); [older ones](older-qemus.md).
 - [Moving libvirt's domains](libvirt.md): the seam, a destination that dies at the commit, and what a dying libvirtd leaves.
 - [One move, two carriers](one-move.md): QEMU's stream under the same handover as the engine.
+- [One set-up and one plan](one-set-up.md): the source leads, the controller carries the offer, and the job lasts as long as its connection.
 - [Lock first, then look](lock-first-then-look.md): all that a move relies on, what holds each, and how a writer that ignores locks is noticed.
 - [A relay for QEMU's streams](relay.md). QEMU's stream and NBD go through the agents, and what made that stream slow.
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.

@@ -3,6 +3,8 @@
 **Problem.** A controller's move marked its disks, had its destination prove them and prepare, and only then opened libvirt's job. That gap is about a second, and minutes where both hosts hash a large base.
 At its end the source compared the XML, the plan and the disks' sizes, and nothing else. Each other check was a bug that waited for a tenant: [SS1](bug-ss1-restart-in-the-set-up.md), [SS2](bug-ss2-base-changes-after-its-hash.md) and [SS3](bug-ss3-snapshot-in-the-set-up.md), as V2 had been for sizes.
 
+**The second look has since gone:** every move now [opens its job first](one-set-up.md). The tables of what holds each thing still stand.
+
 ## Options
 
 | | for | against |

@@ -4,7 +4,8 @@ A way is `engine`, `stream`, `proxy-engine` or `proxy-stream`. A site's hook hol
 
 restart    in Prepare, a tenant restarts the domain, unseen by its agent
 commit     the same, and folds its overlay into its base in between
-snapshot   in Prepare, a tenant takes an internal snapshot. Under the proxy, which has the job by then, that comes just before Begin
+snapshot   just before Begin, a tenant takes an internal snapshot. From Begin on, the job keeps that out
+orphan     in Prepare, the controller freezes. The source must end its job, so that a tenant can take that snapshot
 template   in Prepare, `qemu-img commit` on the destination's base, which must be refused instead of the move
 copied     in Prepare, a copy in place onto that base, which ignores locks and leaves its time as it was
 late       the same, as the guest is about to be paused
@@ -33,7 +34,7 @@ SUSPEND, BEGIN = 34, 302
 BASE = f"{IMAGES}/base.qcow2"
 WRITTEN = "was written to after it had been compared"
 CAUSES = {"restart": "restarted", "commit": "restarted", "snapshot": "internal snapshots", "copied": WRITTEN, "late": WRITTEN, "source": WRITTEN,
-          "place": "someone wrote to it"}
+          "place": "someone wrote to it", "orphan": "decant: "}
 
 
 class Gate:
@@ -95,12 +96,20 @@ def copy_in_place(host):
         dd if={BASE}.new of={BASE} conv=notrunc; touch -r {BASE}.new {BASE}""")
 
 
-def disturb(web, a, b, in_prepare):
+def snapshot_without(controller, web):
+    assert "None" not in web.host.virsh("domjobinfo web"), "the source holds no job"
+    controller.send_signal(signal.SIGSTOP)
+    wait(lambda: "None" in web.host.virsh("domjobinfo web"), 60, "the job's end")
+    take_snapshot(web)
+    controller.send_signal(signal.SIGCONT)
+
+
+def disturb(web, a, b, in_prepare, controller):
     """Orders the move, and makes the change at its step."""
-    if CASE == "snapshot" and IS_PROXIED:
+    if CASE == "snapshot":
         await_agent(web)
-        # The engine is tried first, with a Begin for its offer and one for its job.
-        before_begin, move = Gate(a, BEGIN, passing=2 * IS_STREAMED), order(web, b)
+        # The proxy tries the engine first.
+        before_begin, move = Gate(a, BEGIN, passing=int(IS_PROXIED and IS_STREAMED)), order(web, b)
         before_begin.act(lambda: take_snapshot(web))
         in_prepare.fifo.unlink()
         return move
@@ -113,7 +122,7 @@ def disturb(web, a, b, in_prepare):
     in_prepare.act({
         "restart": lambda: restart_unseen(web, "true"),
         "commit": lambda: restart_unseen(web, f"qemu-img commit {web.disks['vdc']}"),
-        "snapshot": lambda: take_snapshot(web),
+        "orphan": lambda: snapshot_without(controller, web),
         "template": lambda: update_template(b),
         "copied": lambda: copy_in_place(b),
         "place": lambda: b.sh(f"qemu-io -c 'write -P 0x11 16M 1M' {web.disks['vdc']}"),
@@ -134,9 +143,9 @@ def test():
     b.kill("libvirtd")
     for host in hosts:
         host.serve(has_proxy=IS_PROXIED, trusts_peers=WAY == "stream")
-    IS_PROXIED or start_controller(hosts)
+    controller = None if IS_PROXIED else start_controller(hosts)
     web = Domain("web", a, Pick(), by_stream=IS_STREAMED, has_state=False)
-    move = disturb(web, a, b, in_prepare)
+    move = disturb(web, a, b, in_prepare, controller)
     said = move.communicate()[0].strip()
     say("the move:", said[-400:])
     cause = CAUSES.get(CASE)
@@ -153,7 +162,7 @@ def test():
         web.await_writes()
     except Violation as violation:
         return [str(violation)]
-    if CASE == "snapshot" and "kept" not in a.sh(f"qemu-img snapshot -U -l {web.disks['vda']}"):
+    if CASE in ("snapshot", "orphan") and "kept" not in a.sh(f"qemu-img snapshot -U -l {web.disks['vda']}"):
         return ["its snapshot is gone"]
     if CASE == "place" and not b.sh(f"qemu-io -r -c 'read -P 0x11 16M 1M' {web.disks['vdc']}", check=False).startswith("read "):
         return ["what was written there is gone"]

@@ -2,7 +2,7 @@
 # healthy-but-held.sh CASE [engine]: in libvirt's own migration or the engine's, b's QEMU has the guest's very disks open, and so must resume it.
 #   none      nothing changes
 #   replaced  as the move begins to send, a new release of its ISO is renamed over the old one, which both QEMUs keep open
-#   early     the same once b's QEMU has started. a has yet to look under its job, and must keep the guest
+#   early     the same once b's QEMU has started
 #   removed   once b's QEMU has started, that ISO is deleted
 #   ejected   the ISO is ejected just before libvirt's migration begins
 #   hook      b's `migrate` hook points the disk at another mount of the same storage
@@ -27,10 +27,6 @@ python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/st
 boot a web "$(disk /srv/vms/web.qcow2)<disk type='file' device='cdrom'><source file='/srv/vms/cd.iso'/><target dev='sda' bus='sata'/></disk>" \
     "$([ "$2" = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
-if [ "$1" = early ]; then
-    migrate web b; grep -q 'it has been replaced' "$W/outcome" && runs a web && advances a web || bug "it is not refused with the cause"
-    fine "it stays on a"
-fi
 decant vm migrate web --to b --no-wait || fail "the order"
 is_held() { decant --json migration list | grep '"resume_error": *"'; }
 await 120 eval 'runs b web || is_held || phase failed' || fail "it has not arrived"

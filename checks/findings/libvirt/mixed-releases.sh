@@ -1,7 +1,8 @@
 #!/bin/bash
-# mixed-releases.sh plain|bitmap|paused [by-stream]: b has the last release. A dry run promises each way, and the guest goes there and back.
+# mixed-releases.sh plain|bitmap|paused [old-controller] [by-stream]: b has the last release. A dry run promises each way, and the guest goes there and back.
 #   bitmap  its shared disk has a checkpoint
 #   paused  it is paused, and has UEFI variables
+# With old-controller, the controller has that release too, as when a rollout's own upgrade has reached a.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; use_last_release b
@@ -14,6 +15,7 @@ case $1 in
 bitmap) v a checkpoint-create-as web monday || fail checkpoint ;;
 paused) v a suspend web || fail suspend; wanted=paused ;;
 esac
+[[ $* != *old-controller ]] || decant() { target/released/decant "$@"; }
 fleet a b
 for way in a:b b:a; do
     from=${way%:*} to=${way#*:}

@@ -25,10 +25,10 @@ HOST=b disk $other >/dev/null; chown 64055 "$W/b$other"
 disk=$(disk $file); [ "$1" != prepare ] || disk=${disk/<target/<readonly/><target}
 boot a web "$disk" "$([[ $1 != fallback && $1 != hook && $1 != proxy ]] || echo "$BY_LIBVIRT")"
 [ "$1" = proxy ] || { fleet a b; await 60 listed web; } || fail "web is not listed"
-# 34 pauses, 28 resumes, 302 is Begin, 305 Perform, 306 Finish, and 212 asks for the state.
+# 34 pauses, 28 resumes, 303 is Prepare, 305 Perform, 306 Finish, and 212 asks for the state.
 case $1 in
     "") echo "34: $change" >"$W/a.steps" ;;
-    prepare) printf '%s\n' "302: $change" "34: $on_b umount -nl $file" >"$W/a.steps" ;;
+    prepare) echo "303: $change" >"$W/b.steps"; echo "34: $on_b umount -nl $file" >"$W/a.steps" ;;
     fallback | proxy) echo "305: $change" >"$W/a.steps" ;;
     finish) printf '%s\n' "306: $change" "212: $on_b umount -nl $file" >"$W/b.steps" ;;
     resume) echo "28: $change" >"$W/b.steps" ;;

@@ -1,5 +1,6 @@
 #!/bin/bash
-# `virsh blockresize` once the destination's QEMU has read the disk's size. That QEMU must not get the guest.
+# `virsh blockresize` once the destination's QEMU has read the disk's size. Either libvirt refuses that, for the move's
+# job, or that QEMU must not get the guest.
 # domains/resized-in-setup.sh shows what it would do to Linux.
 # With `lun`, QEMU reaches the disk by iSCSI.
 [ "$1" != lun ] || export SUITE=trixie+storage
@@ -21,8 +22,14 @@ decant vm migrate web --to b & move=$!
 await 60 test -e "$W/started" || fail "the hook"
 lun="tgtadm --lld iscsi --tid 1 -m logicalunit --lun 1"
 [ "$1" != lun ] || on c sh -ec "truncate -s 64M /var/iscsi/web; $lun -o delete; $lun -o new -b /var/iscsi/web" || fail tgtadm
-v a blockresize web vda 64M || fail "blockresize"
-touch "$W/resized"; wait $move
+v a blockresize web vda 64M & resize=$!
+await 60 eval "! kill -0 $resize || v a domjobinfo web | grep -q Unbounded" || fail "blockresize"
+# Long enough for a resize that nothing holds back. One that waits for the job fails either way.
+sleep 2; touch "$W/resized"; wait $move
+if ! wait $resize; then
+    runs a web || runs b web || bug "the guest does not run"
+    fine "the resize was refused"
+fi
 ! runs b web || bug "the guest went to a QEMU that has the disk's old size"
 runs a web || bug "the guest does not run"
 fine "the move failed"

@@ -7,10 +7,10 @@
 TABLE="socket = '$W/a.sock'" host a; host b; touch "$W/steps"
 if [ "$1" = start ]; then
     python3 "$LIB/relay.py" "$W/a.sock" "$W/a/run/libvirt/libvirt-sock" steps "$W/steps" &
-    boot a web; fleet a b; await 60 listed web || fail "web is not listed"
-    # The second Begin opens the job, and a change since the first fails the move. 14 reads the XML.
+    boot a web "$(disk /srv/vms/web.qcow2)"; fleet a b; await 60 listed web || fail "web is not listed"
+    # Begin opens the job, under which the move finds its image replaced, and fails. 14 reads the XML.
     virsh="nsenter -t ${INIT[a]} -m virsh -q"
-    printf '%s\n' "302: true" "302: $virsh autostart web" "14: $virsh suspend web" >"$W/steps"
+    printf '%s\n' "302: cp $W/shared/web.qcow2 $W/shared/new; mv $W/shared/new $W/shared/web.qcow2" "14: $virsh suspend web" >"$W/steps"
     migrate web b; await 60 test ! -s "$W/steps" || fail "no suspend"
 else
     sed -i /^socket/d "$W/a/agent.toml"

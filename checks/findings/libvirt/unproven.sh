@@ -9,7 +9,7 @@ devices=$(disk /srv/vms/web.qcow2)
 [ "$1" != engine ] || on b sh -c "umount -n /srv/vms && cp $W/shared/* /srv/vms" || fail umount
 boot a web "$devices"; fleet a b; await 60 listed web || fail "web is not listed"; end $CONTROLLER
 cat >"$W/ask.py" <<'END'
-import http.client, json, ssl, sys
+import http.client, json, os, ssl, sys, time
 work, address, route, body = sys.argv[1:]
 context = ssl.create_default_context(cafile=f"{work}/certs/controller/ca.pem"); context.check_hostname = False
 context.verify_flags &= ~ssl.VERIFY_X509_STRICT
@@ -27,6 +27,10 @@ reply = agent.getresponse(); text = reply.read().decode()
 print(text)
 if reply.status >= 300:
     open(f"{work}/refusal", "w").write(text); sys.exit(1)
+# A source's set-up lasts only as long as its controller's connection.
+sys.stdout.flush()
+if route in ("disks", "offer") and not os.fork():
+    os.closerange(0, 3); time.sleep(30)
 END
 ask() { python3 "$W/ask.py" "$W" "${ADDRESS[$1]}" "$2" "$3"; }
 attempt=$(ask a attempt) || fail "no report"
@@ -35,12 +39,12 @@ case $1 in
 engine) ! announce || bug "b expects the guest, with another disk" ;;
 restart)
     images=$(ask a disks "$attempt") && ask b incoming-disks "{\"attempt\":$attempt,\"images\":$images}" || fail "no proof: $images"
-    end "${AGENT[a]}"; start_agent a; await 60 ask a attempt || fail "no agent"
     announce || fail "$(cat "$W/refusal")"
+    end "${AGENT[a]}"; start_agent a; await 60 ask a attempt || fail "no agent"
     v a blockresize web vda 64M || fail blockresize
     ! ask a outgoing "{\"attempt\":$attempt,\"address\":\"${ADDRESS[b]}:7402\"}" >/dev/null || bug "the guest leaves for a QEMU that has the disk's old size" ;;
 *) fail "which?" ;;
 esac
-grep -q 'upgrade decant' "$W/refusal" || fail "it was refused for another reason: $(cat "$W/refusal")"
+grep -Eq 'upgrade decant|made no offer' "$W/refusal" || fail "it was refused for another reason: $(cat "$W/refusal")"
 await 20 advances a web || bug "the guest does not run"
 fine "it was refused"

@@ -4,10 +4,12 @@
 
 mod disks;
 mod domains;
+mod obstacle;
 mod power;
 mod proxied;
 mod rehearsal;
 mod resolve;
+mod set_up;
 mod steps;
 mod stop;
 mod verdicts;
@@ -17,7 +19,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, MemoryStats, Offer, Outgoing, Report, boot_of};
+use decant_api::agent::{Attempt, MemoryStats, Outgoing, Report, boot_of};
 use decant_api::{
     Console, LIBVIRT, Migration, MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState,
 };
@@ -30,7 +32,7 @@ use decant_vmm::{Kind, Launcher, Plan, console};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 
-pub use self::proxied::{Answer, CannotCarry, StartError};
+pub use self::proxied::Answer;
 use crate::config::Config;
 use crate::domains::{Engines, FormerMoves, ShutDown, StartLock};
 use crate::epochs::{is_impossible, now_ms};
@@ -52,8 +54,7 @@ pub struct Agent {
     host: Mutex<HostState>,
     engine: Arc<Engine>,
     former_moves: FormerMoves,
-    /// The latest offer of each domain, until its attempt begins. Lock it before the host.
-    offers: Mutex<BTreeMap<String, (MigrationId, Offer)>>,
+    waiting: set_up::Waiting,
     disks: disks::Pending,
     /// What the last survey found, so that a report waits for no disk. Lock it after the host.
     leftovers: Mutex<Vec<(MigrationId, String)>>,
@@ -100,7 +101,7 @@ impl Agent {
         domains::unlock_definitions(&config, &host.inventory);
         let cloud = config.vmm.libvirt.as_ref().and_then(|it| crate::cloud::of_host(it, &[]));
         let totals = Totals::new(&config.name, all_moves(&engine, &former_moves)).into();
-        let (host, (offers, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
+        let (host, (waiting, vm_locks, memory_stats)) = (Mutex::new(host), Default::default());
         let facts = config.vmm.libvirt.as_ref().map(HostFacts::without_libvirt);
         Self {
             facts: facts.unwrap_or_default().into(),
@@ -118,7 +119,7 @@ impl Agent {
             host,
             engine,
             former_moves,
-            offers,
+            waiting,
             disks: Default::default(),
             leftovers: Default::default(),
             never_ran: Default::default(),
@@ -147,6 +148,10 @@ impl Agent {
                 _ = seconds.tick() => {
                     self.totals.lock().update();
                     self.expire_marks();
+                    if self.has_abandoned_set_ups() {
+                        let agent = self.clone();
+                        BACKGROUND.run("end-set-up", move || agent.end_abandoned_set_ups(|_| true));
+                    }
                     BACKGROUND.retry();
                 }
             }

@@ -15,7 +15,7 @@ use decant_trust::Identity;
 use serde::Serialize;
 
 use crate::Error;
-use crate::commands::{Agent, Answer, CannotCarry, StartError};
+use crate::commands::{Agent, Answer};
 use crate::config::Config;
 use crate::files::unusable;
 use crate::peers::Peers;
@@ -96,7 +96,8 @@ fn answer(agent: &Agent, peers: &Peers, socket: &UnixStream) -> io::Result<()> {
         Request::Follow(id) => id,
         Request::Start(id, order) => match agent.start_proxied(id, &order, peers) {
             Ok(()) => id,
-            Err(StartError::CannotCarry(CannotCarry(why)) | StartError::Unsafe(why)) => {
+            Err(error) => {
+                let why = error.into_problem();
                 return send(socket, &Update::Ended(Outcome::Failed(format!("{why}; {STAYED}"))));
             }
         },

@@ -9,7 +9,7 @@ use axum::response::Response;
 use axum::{Extension, Router};
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, FailedCheck, GrantedDisks, IncomingDisks, IncomingDomain,
-    Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
+    Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
     Watermark,
 };
 use decant_api::disks::{Finding, Image};
@@ -17,8 +17,8 @@ use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
 use decant_http::{
-    Caller, CallerAddress, ErrorResponse, Json, Path, Query, Reply, RouterExt, Scrape, audited,
-    certificate_expiry, lines, probe_port, revocation_routes,
+    Caller, CallerAddress, CallerConnection, ErrorResponse, Json, Path, Query, Reply, RouterExt,
+    Scrape, audited, certificate_expiry, lines, probe_port, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
 
@@ -170,12 +170,20 @@ async fn run_step(access: Access, Json(order): Json<StepOrder>) -> Result<(), Er
     access.run(move |agent| agent.run_step(&order)).await.map(drop)
 }
 
-async fn mark_disks(access: Access, Json(attempt): Json<Attempt>) -> Reply<Vec<Image>> {
-    access.run(move |agent| agent.mark_disks(&attempt)).await
+async fn mark_disks(
+    access: Access,
+    Extension(controller): Extension<CallerConnection>,
+    Json(attempt): Json<Attempt>,
+) -> Reply<Vec<Image>> {
+    access.run(move |agent| agent.mark_disks(&attempt, controller)).await
 }
 
-async fn unmark_disks(Access(agent): Access, Path(id): Path<MigrationId>) {
-    agent.unmark_disks(id);
+async fn unmark_disks(access: Access, Path(id): Path<MigrationId>) -> Result<(), ErrorResponse> {
+    let unmark = move |agent: &Agent| {
+        agent.unmark_disks(id);
+        Ok(())
+    };
+    access.run(unmark).await.map(drop)
 }
 
 async fn verify_disks(access: Access, Json(it): Json<IncomingDisks>) -> Result<(), ErrorResponse> {
@@ -212,8 +220,12 @@ async fn incoming(access: Access, Json(attempt): Json<Attempt>) -> Reply<Migrati
     access.run(move |agent| agent.incoming(&attempt)).await
 }
 
-async fn offer(access: Access, Json(attempt): Json<Attempt>) -> Reply<Offer> {
-    access.run(move |agent| agent.offer(&attempt)).await
+async fn offer(
+    access: Access,
+    Extension(controller): Extension<CallerConnection>,
+    Json(attempt): Json<Attempt>,
+) -> Reply<Offered> {
+    access.run(move |agent| agent.offer(&attempt, controller, false)).await
 }
 
 async fn incoming_domain(access: Access, Json(it): Json<IncomingDomain>) -> Reply<Migration> {

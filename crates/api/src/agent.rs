@@ -417,6 +417,17 @@ impl Offer {
     }
 }
 
+/// What a source has set up, for a controller to carry to the destination.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Offered {
+    /// The domain.
+    #[serde(flatten)]
+    pub offer: Offer,
+    /// Its marked disks. A source of 0.3.0 marks them only in a call of its own.
+    #[serde(default)]
+    pub images: Option<Vec<Image>>,
+}
+
 /// Asks a destination to prove that it has a VM's [disks](crate::disks).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IncomingDisks {
@@ -457,13 +468,9 @@ pub struct Needs {
     pub other_copies: Vec<Image>,
     /// For a domain.
     pub offer: Option<Offer>,
-    /// The shared images that have persistent bitmaps, as checkpoints leave them.
+    /// As in the offer's stream. A destination of 0.3.0 reads them only here.
     #[schema(value_type = Vec<String>)]
     pub images_with_bitmaps: Vec<std::path::PathBuf>,
-    /// The files other than disks that it would overwrite, such as its UEFI variables.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(value_type = Vec<String>)]
-    pub overwritten_files: Vec<std::path::PathBuf>,
 }
 
 /// The answer of a destination that would take a VM.
@@ -483,7 +490,7 @@ pub struct IncomingDomain {
     pub attempt: Attempt,
     /// What its source offered.
     pub offer: Offer,
-    /// The disks to verify first. A controller has that done in a step of its own.
+    /// The disks to verify first. A controller of 0.3.0 sends them in a call of its own.
     #[serde(default)]
     pub images: Vec<Image>,
 }

@@ -52,15 +52,9 @@ impl From<String> for Objection {
 }
 
 impl Accepted {
-    /// Vets an offer for the engine, which must be of `domain`, and makes it fit for this host.
-    pub fn new(libvirt: &Libvirt, domain: (&Domain, u64), offer: &Offer) -> Result<Self, String> {
-        Self::for_carrier(libvirt, domain, offer, MigrationEngine::Decant)
-            .map_err(|it| it.to_string())
-    }
-
-    /// The same for either carrier. QEMU's stream takes any XML from a source that is trusted, and
-    /// then no file is looked at, and the cookie stays whole.
-    pub fn for_carrier(
+    /// Vets an offer, which must be of `domain`, and makes it fit for this host. QEMU's stream takes any
+    /// XML from a source that is trusted, and then no file is looked at, and the cookie stays whole.
+    pub fn new(
         libvirt: &Libvirt,
         (domain, memory_mib): (&Domain, u64),
         offer: &Offer,

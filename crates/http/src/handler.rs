@@ -66,6 +66,17 @@ pub(crate) struct PeerCertificate {
 #[derive(Clone, Copy, Debug)]
 pub struct CallerAddress(pub std::net::IpAddr);
 
+/// The connection on which a request came. Pings end one whose caller is frozen or cut off.
+#[derive(Clone, Debug)]
+pub struct CallerConnection(pub(crate) std::sync::Weak<()>);
+
+impl CallerConnection {
+    /// Whether the caller is still there.
+    pub fn is_open(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
 impl Caller {
     /// The name on the caller's certificate. It is empty if there is none.
     pub fn name(&self) -> &str {

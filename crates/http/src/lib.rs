@@ -27,7 +27,9 @@ pub use blocking::blocking;
 pub use client::{Error, Page, RawBody, Watch, innermost};
 pub use connect::{certificate_expiry, probe_port, server_certificate};
 pub use fencing::{FenceGate, check_token, token_of};
-pub use handler::{Caller, CallerAddress, ErrorResponse, Json, Path, Query, Reply, lines};
+pub use handler::{
+    Caller, CallerAddress, CallerConnection, ErrorResponse, Json, Path, Query, Reply, lines,
+};
 pub use machine::probe_machine;
 pub use metrics::Scrape;
 pub use reports::{deltas, reports};

@@ -175,11 +175,13 @@ async fn serve_connection(
     if let (true, Caller::Verified(principal)) = (may_establish, &caller) {
         server.pending.lock().authenticated(from, principal);
     }
-    let router = server.router.clone();
+    let (router, open) = (server.router.clone(), Arc::new(()));
+    let connection = crate::CallerConnection(Arc::downgrade(&open));
     let service = hyper::service::service_fn(move |mut request: hyper::Request<Incoming>| {
         is_established.store(may_establish, Ordering::Relaxed);
         request.extensions_mut().insert(caller.clone());
         request.extensions_mut().insert(crate::CallerAddress(from));
+        request.extensions_mut().insert(connection.clone());
         if let Some(peer) = &peer {
             request.extensions_mut().insert(peer.clone());
         }

@@ -323,15 +323,6 @@ impl Connection {
         Ok(Decoder::new(&self.call(GET_MAX_DOWNTIME, domain.encode().u32(0))?).u64()?)
     }
 
-    /// On the source: checks that the guest would see no difference under `xml`, and gives that as
-    /// Begin would hand it to a destination.
-    pub fn check_destination_xml(&mut self, domain: &Domain, xml: &str) -> Result<String, Error> {
-        let arguments = Parameter::encode_all(domain.encode(), &[("destination_xml", xml.into())]);
-        let reply = self.call(BEGIN3, arguments.u32(crate::flags::LIVE | crate::flags::UNSAFE))?;
-        let mut reply = Decoder::new(&reply);
-        Ok(reply.bytes().and_then(|_cookie| reply.string())?)
-    }
-
     /// On the source: checks that the domain can migrate. With `CHANGE_PROTECTION` it opens a job,
     /// which keeps others from changing or resuming the domain until Confirm or this connection's end.
     pub fn begin(&mut self, domain: &Domain, flags: u32) -> Result<Begun, Error> {

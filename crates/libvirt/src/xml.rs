@@ -168,12 +168,6 @@ impl<'a> DomainXml<'a> {
             .filter_map(|it| it.attribute("dev"))
     }
 
-    /// Whether both describe the same machine. The balloon may have moved.
-    pub fn is_same_machine(&self, other: &Self) -> bool {
-        let [this, other] = [self, other].map(|xml| xml.without(xml.all("currentMemory")));
-        this == other
-    }
-
     /// The XML written afresh, with nothing in it that two parsers could read differently.
     pub fn rewritten(&self) -> String {
         Edits::default().write(self.root())

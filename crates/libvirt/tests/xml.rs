@@ -71,15 +71,6 @@ fn only_decants_own_mark_pins_a_domain_to_libvirts_migration() {
 }
 
 #[test]
-fn only_the_balloon_may_differ_in_the_same_machine() {
-    let is_same = |other: &str| {
-        DomainXml::parse(WEB).unwrap().is_same_machine(&DomainXml::parse(other).unwrap())
-    };
-    assert!(is_same(&edited("1048576</currentMemory>", "5</currentMemory>")));
-    assert!(!is_same(&edited("dev='vda'", "dev='vdb'")));
-}
-
-#[test]
 fn a_destination_adds_only_the_library_to_a_domain_without_huge_pages() {
     let given = DomainXml::parse(WEB).unwrap().with_preload(LIBRARY);
     assert!(given.contains(LIBRARY));

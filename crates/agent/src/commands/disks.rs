@@ -1,5 +1,5 @@
-//! The first step of a move: the source marks the VM's disks, and the destination proves that it has
-//! the same ones.
+//! The proof of a VM's disks: its source marks them, and its destination shows that it has the same ones.
+//! A domain's are marked in [its set-up](super::set_up).
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDisks};
 use decant_api::disks::Image;
-use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec, prepare_timeout};
-use decant_domain::{ArrivingDisks, Chooser, DiskError, Premises, Purpose};
+use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
+use decant_domain::{ArrivingDisks, Chooser, DiskError};
+use decant_http::CallerConnection;
 use decant_vmm::disks::{Marks, Proven, check_descriptors};
 use parking_lot::Mutex;
 
@@ -41,57 +42,49 @@ struct Verified {
 enum Proof {
     /// Of a VM that decant launches.
     Launched(Proven),
-    Domain(Box<ArrivingDisks>),
+    /// A controller of 0.3.0 sends these ahead. They are proven as the domain is admitted.
+    Domain(Vec<Image>),
 }
 
 /// A VM's disks, as they were marked for its latest attempt.
 struct Marked {
     attempt: MigrationId,
-    /// Until the destination has looked.
-    marks: Option<Marks>,
-    /// Of a domain, whose disks can change.
-    premises: Option<Premises>,
+    _marks: Marks,
     /// When the destination has had all the time that it may take to prepare.
     deadline: Instant,
 }
 
 impl Agent {
-    pub fn mark_disks(&self, attempt: &Attempt) -> Result<Vec<Image>, Problem> {
+    pub fn mark_disks(
+        &self,
+        attempt: &Attempt,
+        controller: CallerConnection,
+    ) -> Result<Vec<Image>, Problem> {
         let (vm, name) = (&attempt.vm, &attempt.vm.name);
+        if vm.vmm == LIBVIRT {
+            return Ok(self.offer(attempt, controller, true)?.images.unwrap_or_default());
+        }
         let _vm_lock = self.vm_locks.lock(name);
         self.check_host_name(&attempt.source)?;
         Self::admit_outgoing(&self.fresh_host(), attempt)?;
-        let (premises, marks, images) = self.mark(vm, Purpose::Move)?;
-        let deadline = Instant::now() + 2 * ANNOUNCEMENT_TIMEOUT + prepare_timeout(vm.memory_mib);
-        let marked = Marked { attempt: attempt.id, marks: Some(marks), premises, deadline };
+        let (marks, images) = self.mark(vm)?;
+        let deadline = Instant::now() + 2 * ANNOUNCEMENT_TIMEOUT;
+        let marked = Marked { attempt: attempt.id, _marks: marks, deadline };
         self.disks.marked.lock().insert(name.clone(), marked);
         Ok(images)
     }
 
-    pub(super) fn mark(
-        &self,
-        vm: &VmSpec,
-        purpose: Purpose,
-    ) -> Result<(Option<Premises>, Marks, Vec<Image>), Problem> {
+    /// Marks the images of a VM that decant has launched.
+    pub(super) fn mark(&self, vm: &VmSpec) -> Result<(Marks, Vec<Image>), Problem> {
         let name = &vm.name;
-        Ok(if vm.vmm == LIBVIRT {
-            let (premises, marks, images) = self
-                .libvirt()?
-                .mark_disks(&handle_of(vm)?, vm.engine(), purpose)
-                .map_err(refusal)?;
-            (Some(premises), marks, images)
-        } else {
-            let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));
-            let vmm = host.guest(name).ok_or_else(gone)?.vmm;
-            let paths = host.inventory.entries[name].kind.images(&vm.settings).map_err(refusal)?;
-            drop(host);
-            let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
-            let mark = |path: PathBuf| Ok(Image::new(path.clone(), marks.add(&path)?));
-            let images =
-                paths.into_iter().map(mark).collect::<Result<_, String>>().map_err(refusal)?;
-            self.check_not_swapped(vm)?;
-            (None, marks, images)
-        })
+        let (host, gone) = (self.host.lock(), || RequestError::NotRunning(name.clone()));
+        let vmm = host.guest(name).ok_or_else(gone)?.vmm;
+        let paths = host.inventory.entries[name].kind.images(&vm.settings).map_err(refusal)?;
+        drop(host);
+        let marks = Marks::new(vmm.attachment().pid).map_err(internal)?;
+        let mark = |path: PathBuf| Ok(Image::new(path.clone(), marks.add(&path)?));
+        let images = paths.into_iter().map(mark).collect::<Result<_, String>>().map_err(refusal)?;
+        self.check_not_swapped(vm).map(|()| (marks, images))
     }
 
     /// Fails if a path of a VM that decant has launched leads to another of that VM's images.
@@ -110,33 +103,22 @@ impl Agent {
 
     pub fn unmark_disks(&self, id: MigrationId) {
         self.disks.rehearsed.lock().remove(&id);
-        let mut marked = self.disks.marked.lock();
-        marked.values_mut().filter(|it| it.attempt == id).for_each(|it| it.marks = None);
+        self.disks.marked.lock().retain(|_, marked| marked.attempt != id);
+        self.withdraw_offer(id);
     }
 
     pub fn verify_disks(&self, incoming: &IncomingDisks) -> Result<(), Problem> {
         let IncomingDisks { attempt, images } = incoming;
         self.check_incoming(attempt)?;
         let vm = &attempt.vm;
-        // Before the same places are claimed again.
-        drop(self.take_proof(attempt));
         let proof = if vm.vmm == LIBVIRT {
-            Proof::Domain(self.verify_domain(vm, images, Chooser::Decant)?.into())
+            Proof::Domain(images.clone())
         } else {
             Proof::Launched(self.launcher(vm)?.verify_disks(&vm.settings, images).map_err(refusal)?)
         };
         let verified = Verified { attempt: attempt.id, at: Instant::now(), proof };
         let _earlier = self.disks.verified.lock().insert(vm.name.clone(), verified);
         Ok(())
-    }
-
-    fn verify_domain(
-        &self,
-        vm: &VmSpec,
-        images: &[Image],
-        chooser: Chooser,
-    ) -> Result<ArrivingDisks, Problem> {
-        self.libvirt()?.verify_disks(&handle_of(vm)?, images, chooser).map_err(conflict)
     }
 
     /// It also drops what is left of the VM's earlier attempts.
@@ -158,27 +140,23 @@ impl Agent {
         }
     }
 
-    /// An arriving domain's disks, as a controller has had them verified, or else by these `images`.
+    /// Proves an arriving domain's `images`, and claims the places of its copies.
     pub(super) fn take_disks(
         &self,
         attempt: &Attempt,
         images: &[Image],
         chooser: Chooser,
     ) -> Result<ArrivingDisks, Problem> {
-        match self.take_proof(attempt).filter(|_| images.is_empty()) {
-            Some(Proof::Domain(disks)) => Ok(*disks),
-            _ => self.verify_domain(&attempt.vm, images, chooser),
-        }
+        let images = match self.take_proof(attempt) {
+            Some(Proof::Domain(sent_ahead)) if images.is_empty() => sent_ahead,
+            _ => images.to_vec(),
+        };
+        self.libvirt()?.verify_disks(&handle_of(&attempt.vm)?, &images, chooser).map_err(conflict)
     }
 
     /// Removes the marks of dry runs, and gives up what was proven, if their controller never came back.
     pub(super) fn expire_marks(&self) {
-        let is_old = |_: &String, it: &mut Verified| it.at.elapsed() > ANNOUNCEMENT_TIMEOUT;
-        let old = Vec::from_iter(self.disks.verified.lock().extract_if(.., is_old));
-        if !old.is_empty() {
-            // Dropping them asks libvirt.
-            decant_threads::BACKGROUND.run("release-disks", move || drop(old));
-        }
+        self.disks.verified.lock().retain(|_, it| it.at.elapsed() < ANNOUNCEMENT_TIMEOUT);
         self.disks.rehearsed.lock().retain(|_, (at, _)| at.elapsed() < ANNOUNCEMENT_TIMEOUT);
         // Their helpers would keep the files of a VM that has ended, and so their mounts busy.
         let names = Vec::from_iter(self.disks.marked.lock().keys().cloned());
@@ -187,13 +165,6 @@ impl Agent {
         let is_wanted =
             |name: &String, marked: &mut Marked| now < marked.deadline && !ended.contains(name);
         self.disks.marked.lock().retain(is_wanted);
-    }
-
-    /// What was found of a domain's disks when they were marked for that attempt.
-    pub(super) fn take_premises(&self, attempt: &Attempt) -> Result<Premises, Problem> {
-        let marked = self.disks.marked.lock().remove(&attempt.vm.name);
-        let marked = marked.filter(|marked| marked.attempt == attempt.id);
-        marked.and_then(|marked| marked.premises).ok_or_else(|| conflict(DiskError::Unproven))
     }
 }
 

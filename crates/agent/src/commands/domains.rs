@@ -4,18 +4,15 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Attempt, IncomingDomain, Offer, Outgoing};
-use decant_api::{Migration, MigrationEngine, MigrationId, Problem, ProblemKind, VmSpec};
-use decant_domain::definition::Stamp;
+use decant_api::agent::{Attempt, IncomingDomain};
+use decant_api::{Migration, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::doubt::Doubt;
-use decant_domain::{
-    Arrival, Chooser, Departure, Libvirt, Mover, Survey, definition, suspended, unfinished,
-};
+use decant_domain::{Arrival, Chooser, Libvirt, Mover, Survey, definition, suspended, unfinished};
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
 
 use super::Agent;
-use super::proxied::{CannotCarry, StartError};
+use super::obstacle::{CannotCarry, StartError};
 use crate::config::Config;
 use crate::discovery::{Baseline, Unsettled};
 use crate::domains::{DomainMove, Engines, handle_of, leftover};
@@ -180,38 +177,10 @@ impl Agent {
         })
     }
 
-    /// Describes a domain for the destination of `attempt`, and remembers what was said.
-    pub fn offer(&self, attempt: &Attempt) -> Result<Offer, Problem> {
-        let name = &attempt.vm.name;
-        let _vm_lock = self.vm_locks.lock(name);
-        self.check_host_name(&attempt.source)?;
-        Self::admit_outgoing(&self.fresh_host(), attempt)?;
-        let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
-        let offer = match attempt.vm.engine() {
-            Some(MigrationEngine::Decant) => Departure::offer(libvirt, &domain),
-            Some(MigrationEngine::Libvirt) => (libvirt.stream_for(&domain, &attempt.parameters))
-                .and_then(|stream| Departure::offer_stream(libvirt, &domain, stream)),
-            None => {
-                let why = attempt.vm.why_not_decant().unwrap_or_default();
-                return Err(Problem::new(ProblemKind::Invalid, why));
-            }
-        };
-        let offer = offer.map_err(internal)?;
-        let mut offers = self.offers.lock();
-        offers.retain(|name, _| self.host.lock().inventory.entries.contains_key(name));
-        offers.insert(name.clone(), (attempt.id, offer.clone()));
-        Ok(offer)
-    }
-
     /// Prepares for a domain, by whichever carrier its offer names.
     pub fn incoming_domain(&self, incoming: &IncomingDomain) -> Result<Migration, Problem> {
-        self.prepare_domain(incoming, Chooser::Decant, Placer::Controller).map_err(|error| {
-            match error {
-                StartError::CannotCarry(CannotCarry(problem)) | StartError::Unsafe(problem) => {
-                    problem
-                }
-            }
-        })
+        let prepared = self.prepare_domain(incoming, Chooser::Decant, Placer::Controller);
+        prepared.map_err(StartError::into_problem)
     }
 
     /// The same. `chooser` has said where the domain's disks are.
@@ -302,53 +271,6 @@ impl Agent {
         };
         let started = opened.and(saved).map_err(StartError::from).and_then(|()| start(&vm_dir.ram));
         started.inspect_err(|_| self.host.lock().discard(&attempt.vm.name))
-    }
-
-    /// Sends a domain away as it was offered. The caller has the VM's lock.
-    pub(super) fn outgoing_domain(&self, outgoing: &Outgoing) -> Result<Migration, Problem> {
-        let (mover, guest) = self.begin_departure(&outgoing.attempt)?;
-        self.send_domain(&outgoing.attempt, mover, || self.engine.send(outgoing.clone(), guest))
-    }
-
-    /// Records that a domain whose job is open is leaving, and has `send` start its move.
-    pub(super) fn send_domain(
-        &self,
-        attempt: &Attempt,
-        mover: Arc<dyn Mover>,
-        send: impl FnOnce() -> Result<Move, decant_engine::Error>,
-    ) -> Result<Migration, Problem> {
-        let name = &attempt.vm.name;
-        let mut host = self.fresh_host();
-        let entry = Self::admit_outgoing(&host, attempt)?;
-        host.note(attempt).and_then(|()| host.save(entry)).map_err(internal)?;
-        host.attach_mover(name, mover.clone());
-        drop(host);
-        let moving = send().map_err(from_engine);
-        let moving = moving.inspect_err(|_| self.host.lock().observe(name, CopyState::Running))?;
-        Ok(self.follow_domain(name, moving, mover, true))
-    }
-
-    /// Dropping the result undoes it.
-    fn begin_departure(&self, attempt: &Attempt) -> Result<(Arc<dyn Mover>, Guest), Problem> {
-        let name = &attempt.vm.name;
-        let file = {
-            let host = self.fresh_host();
-            Self::admit_outgoing(&host, attempt)?;
-            host.vm_dir(name).expect("an entry has a directory").ram.clone()
-        };
-        let offer = self.offers.lock().remove(name).filter(|(id, _)| *id == attempt.id);
-        let forgotten =
-            || Problem::new(ProblemKind::Conflict, "this agent made no offer for the move");
-        let (_, offer) = offer.ok_or_else(forgotten)?;
-        // Before Begin compares the definition with the one that was offered.
-        let domain = handle_of(&attempt.vm)?;
-        let stamp = Stamp::of(&domain).map_err(internal)?;
-        let departure =
-            Departure::begin(self.libvirt()?, &offer, self.take_premises(attempt)?, &file);
-        let departure = departure.map_err(|error| Problem::new(ProblemKind::Conflict, error))?;
-        leftover::save(attempt.id, &domain, stamp, offer.autostart).map_err(internal)?;
-        leftover::follow_stamp(attempt.id, &departure, stamp);
-        Ok((departure.clone(), Guest { vmm: departure, ram: file }))
     }
 
     pub(super) fn follow_domain(

@@ -1,9 +1,8 @@
-//! Moves that libvirt's callers order through the proxy. The source does what a controller would.
+//! Moves that libvirt's callers order through the proxy. The source carries its own offer, and does the rest that a controller would.
 
 mod arrival;
 mod departure;
 mod doubt;
-mod obstacle;
 mod source_probe;
 mod unused_arrivals;
 
@@ -20,7 +19,6 @@ use decant_http::Caller;
 use decant_trust::Identity;
 
 pub use self::doubt::Answer;
-pub use self::obstacle::{CannotCarry, StartError};
 use super::Agent;
 use crate::domains::leftover;
 use crate::grant::Virsh;

@@ -56,12 +56,7 @@ fn path(uuid: &str) -> PathBuf {
 }
 
 /// Call it before the definition is touched, and then [`follow_stamp`].
-pub fn save(id: MigrationId, domain: &Domain, stamp: Stamp, autostart: bool) -> io::Result<()> {
-    save_asking(id, domain, (stamp, autostart), None)
-}
-
-/// As [`save`], for a move of the proxy's.
-pub fn save_asking(
+pub fn save(
     id: MigrationId,
     domain: &Domain,
     (stamp, autostart): (Stamp, bool),

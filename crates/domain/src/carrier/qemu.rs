@@ -5,19 +5,23 @@
 //!
 //! The stream goes through [the relay](super::sockets).
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use decant_api::Parameters;
 use decant_api::agent::Offer;
-use decant_api::proxy::Copies;
+use decant_api::proxy::Order;
 use decant_api::stream::{Stream, StreamValue, needs_multifd};
-use decant_libvirt::disks::Disk;
+use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::{Invitation, Service};
 use serde_json::{Value, json};
 
 use super::sockets::Sockets;
 use crate::Libvirt;
+use crate::plan::facts::Facts;
+use crate::plan::{Definition, DiskPlan, Handling, Located, Wishes};
+use crate::storage::network::plan::is_empty_drive;
 
 /// QEMU's defaults for auto-converge, in percent.
 const INITIAL_THROTTLE: u8 = 20;
@@ -51,24 +55,20 @@ const PASSED_ON: u32 = COPIES_DISKS
 
 impl Libvirt {
     /// How this host's settings and a controller's parameters have QEMU send a domain.
-    pub fn stream_for(
+    pub(crate) fn stream_for(
         &self,
-        domain: &Domain,
+        (connection, domain): (&mut Connection, &Domain),
         wanted: &Parameters,
-    ) -> Result<Stream, decant_vmm::Error> {
-        let failed = |why: &dyn ToString| decant_vmm::Error::failed("be sent", why.to_string());
-        let wanted = wanted.for_stream();
-        let mut connection = self.connect().map_err(|it| failed(&it))?;
-        let disks = self.plan_disks(&mut connection, domain).map_err(|it| failed(&it))?;
-        let images_with_bitmaps = disks.with_bitmaps(&mut connection, domain);
+    ) -> Result<Stream, Error> {
+        let (wanted, disks) = (wanted.for_stream(), self.plan_disks(connection, domain)?);
         let flag_if = |is_wanted, flag| if is_wanted { flag } else { 0 };
-        let copied = disks.copy_parameters(&mut connection).map_err(|it| failed(&it))?;
-        let mut named = Vec::from_iter(copied.into_iter().filter_map(|(name, disk)| match disk {
-            Parameter::Text(disk) => Some((name, StreamValue::Text(disk))),
-            _ => None,
-        }));
-        let is_parallel = wanted.streams > 1
-            && has_safe_multifd(&mut connection, domain).map_err(|it| failed(&it))?;
+        let each_copy =
+            |name| disks.copied().map(move |disk| (name, StreamValue::Text(disk.into())));
+        let mut named = Vec::from_iter(each_copy("migrate_disks"));
+        if !named.is_empty() && connection.can_detect_zeroes()? {
+            named.extend(each_copy("migrate_disks_detect_zeroes"));
+        }
+        let is_parallel = wanted.streams > 1 && has_safe_multifd(connection, domain)?;
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
@@ -85,26 +85,39 @@ impl Libvirt {
             migrate_uri: None,
             max_downtime_ms: Some(wanted.max_downtime_ms),
             max_throttle_percent: Some(wanted.max_throttle_percent),
-            images_with_bitmaps: images_with_bitmaps.map_err(|it| failed(&it))?,
+            images_with_bitmaps: images_with_bitmaps(&disks, connection, domain)?,
         })
     }
 
     /// Fits the stream that the proxy's caller asks for to the relay, and to the domain's QEMU.
-    /// Of the caller's `copies`, it makes none [onto the disk itself](Self::split_copies).
-    pub fn stream_for_caller(
+    /// It copies no network disk that both hosts share: libvirt would write that onto itself.
+    pub(crate) fn stream_for_caller(
         &self,
-        domain: &Domain,
-        mut stream: Stream,
-        (copies, destination_xml): (&Copies, Option<&str>),
+        (connection, domain): (&mut Connection, &Domain),
+        order: &Order,
+        destination_xml: Option<&str>,
     ) -> Result<Stream, Error> {
-        let (shared, rest) = self.split_copies(domain, copies, destination_xml)?;
+        let mut stream = order.stream.clone().unwrap_or_default();
+        let xml = order.destination_xml.clone().map(StreamValue::Text);
+        stream.parameters.extend(xml.map(|xml| ("destination_xml".into(), xml)));
+        let wishes =
+            Wishes { copies: Some(&order.copies), destination_xml, definition: Definition::Stays };
+        let facts = self.facts(connection, domain, wishes)?;
+        let asked = facts.live.iter().filter(|disk| Facts::is_asked_for(disk, &order.copies));
+        let (shared, rest): (Vec<_>, Vec<_>) = asked.partition(|disk| facts.is_same_image(disk));
         if !shared.is_empty() {
-            copy_only(&mut stream, rest);
+            let rest = rest.into_iter().filter(|disk| !is_empty_drive(disk));
+            copy_only(
+                &mut stream,
+                rest.map(|disk| StreamValue::Text(disk.target.clone())).collect(),
+            );
         }
+        let disks = self.plan(&facts, wishes)?;
+        stream.images_with_bitmaps = images_with_bitmaps(&disks, connection, domain)?;
         // The relay has its own TLS, and a Unix socket cannot send without a copy.
         stream.flags &= !(flags::TLS | flags::ZEROCOPY);
         stream.parameters.retain(|(name, _)| name != "tls.destination");
-        let is_safe = has_safe_multifd(&mut self.connect()?, domain)?;
+        let is_safe = has_safe_multifd(connection, domain)?;
         Ok(if is_safe { stream } else { without_multifd(stream) })
     }
 }
@@ -115,13 +128,40 @@ pub fn has_safe_multifd(connection: &mut Connection, domain: &Domain) -> Result<
     Ok(version["qemu"]["major"].as_u64() >= Some(FIRST_QEMU_WITH_SAFE_MULTIFD))
 }
 
-fn copy_only(stream: &mut Stream, copies: Copies) {
-    let (Copies::Whole(targets) | Copies::Top(targets)) = copies else {
-        stream.flags &= !COPIES_DISKS;
-        stream.parameters.retain(|(name, _)| !name.starts_with("migrate_disks"));
-        return;
+/// The shared images that have persistent bitmaps. It asks QEMU, since bitmaps outlive libvirt's
+/// record of their checkpoints.
+fn images_with_bitmaps(
+    plan: &DiskPlan,
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> Result<Vec<PathBuf>, Error> {
+    let shared = plan.images.iter().filter(|it| it.handling == Handling::Shared);
+    if shared.clone().next().is_none() {
+        return Ok(Vec::new());
+    }
+    let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+    let has_bitmaps = |node: &&Value| {
+        let mut bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
+        node["ro"] == false && bitmaps.any(|it| it["persistent"] == true)
     };
-    let targets = Vec::from_iter(targets.into_iter().map(StreamValue::Text));
+    let nodes = Vec::from_iter(nodes.as_array().into_iter().flatten().filter(has_bitmaps));
+    let is_of = |node: &Value, image: &Located| node["file"].as_str() == image.path.to_str();
+    // QEMU does not name every node by its path. Such a one could be of any image.
+    let may_be_of = |node: &Value, image: &Located| {
+        is_of(node, image) || !plan.images.iter().any(|other| is_of(node, other))
+    };
+    let found = shared.filter(|image| nodes.iter().any(|node| may_be_of(node, image)));
+    let there = |image: &Located| match &image.there {
+        Source::File(path) | Source::Device(path) => path.clone(),
+        Source::Volume(..) => image.path.clone(),
+    };
+    Ok(found.map(there).collect())
+}
+
+fn copy_only(stream: &mut Stream, targets: Vec<StreamValue>) {
+    if targets.is_empty() {
+        stream.flags &= !COPIES_DISKS;
+    }
     stream.parameters.retain(|(name, disk)| match name.as_str() {
         "migrate_disks" => false,
         "migrate_disks_detect_zeroes" => targets.contains(disk),

@@ -1,14 +1,10 @@
-//! What the survey and a dry run can tell of a move by QEMU's own stream, with no QEMU started.
+//! What the survey can tell of a move by QEMU's own stream, with no QEMU started.
 
-use decant_api::MigrationEngine;
-use decant_api::agent::Offer;
-use decant_api::stream::Stream;
 use decant_libvirt::{Connection, Domain, DomainXml};
 
 use super::confinement::Confinement;
-use super::qemu::check_stream;
 use crate::Libvirt;
-use crate::offer::{Accepted, HANGS, check_files};
+use crate::offer::{HANGS, check_files};
 
 const REMEDY: &str = "mend that, or have the hosts trust each other's XML with `trust_peers`";
 
@@ -62,19 +58,5 @@ impl Libvirt {
             Ok(Err(cause)) => Some(format!("{cause}; {REMEDY}")),
             Err(cause) => Some(format!("it cannot be inspected just now: {cause}")),
         }
-    }
-
-    /// Fails if this host would refuse a domain that is offered with that stream.
-    pub fn rehearse_receiving(
-        &self,
-        domain: (&Domain, u64),
-        offer: &Offer,
-        stream: &Stream,
-    ) -> Result<(), String> {
-        check_stream(stream, self.trusts_sources())?;
-        let accepted = Accepted::for_carrier(self, domain, offer, MigrationEngine::Libvirt);
-        accepted.map_err(|refusal| refusal.to_string())?;
-        self.check_tpm(domain.0, &DomainXml::parse(&offer.xml).map_err(|it| it.to_string())?)?;
-        self.confinement().map_err(|error| error.to_string())?.socket(domain.0).map(drop)
     }
 }

@@ -8,10 +8,12 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::Error;
 
+use crate::carrier::qemu;
+use crate::inventory::local_files::LocalFiles;
 use crate::offer::{Accepted, Objection};
-use crate::storage::arriving::ArrivingDisks;
+use crate::storage::arriving::{ArrivingDisks, check_for_bitmaps};
 use crate::workarounds::definition_probe;
-use crate::{Libvirt, check_for_bitmaps, definition};
+use crate::{Libvirt, definition};
 
 const ACTION: &str = "be prepared";
 
@@ -22,22 +24,25 @@ pub(crate) struct Admitted {
     pub settings: Libvirt,
 }
 
-/// Any error but [`Error::CannotCarry`] bars every way to move the domain here.
-pub(crate) fn admit(
+/// The checks that change no file, which a dry run makes too. Any error but [`Error::CannotCarry`] and
+/// [`Error::Untested`] bars every way to move the domain here.
+fn check(
     libvirt: &Libvirt,
     (domain, memory_mib): (&Domain, u64),
     offer: &Offer,
-    disks: &mut ArrivingDisks,
+    local: &LocalFiles,
 ) -> Result<Admitted, Error> {
     let carrier =
         if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
-    let settings = disks.local.admit(libvirt, offer).map_err(failed)?;
-    let accepted = Accepted::for_carrier(&settings, (domain, memory_mib), offer, carrier);
+    let check_stream = |stream| qemu::check_stream(stream, libvirt.trusts_sources());
+    offer.stream.iter().try_for_each(check_stream).map_err(failed)?;
+    let settings = local.admit(libvirt, offer).map_err(failed)?;
+    let accepted = Accepted::new(&settings, (domain, memory_mib), offer, carrier);
     let accepted = accepted.map_err(|objection| match objection {
         Objection::CannotCarry(why) => cannot_carry(why),
         Objection::Unsafe(why) => failed(why),
     })?;
-    let Offer { xml, definition, stream, .. } = &accepted.offer;
+    let Offer { definition, stream, .. } = &accepted.offer;
     definition::check_no_managed_save(domain).map_err(failed)?;
     stream.iter().try_for_each(|it| check_for_bitmaps(&it.images_with_bitmaps)).map_err(failed)?;
     if let Some(xml) = definition {
@@ -45,10 +50,55 @@ pub(crate) fn admit(
         definition_probe::check(&mut connection, domain, xml).map_err(failed)?;
         definition_probe::check_accepted(&mut connection, xml).map_err(failed)?;
     }
+    Ok(Admitted { accepted, settings })
+}
+
+/// Makes those checks, and then reserves and sets aside what Prepare would overwrite.
+pub(crate) fn admit(
+    libvirt: &Libvirt,
+    domain: (&Domain, u64),
+    offer: &Offer,
+    disks: &mut ArrivingDisks,
+) -> Result<Admitted, Error> {
+    let admitted = check(libvirt, domain, offer, &disks.local)?;
+    let Offer { xml, definition, .. } = &admitted.accepted.offer;
     let xml = DomainXml::parse(xml).map_err(failed)?;
     disks.before_prepare(&xml, definition.as_deref()).map_err(failed)?;
-    libvirt.bound_chains(domain, accepted.files()).map_err(failed)?;
-    Ok(Admitted { accepted, settings })
+    libvirt.bound_chains(domain.0, admitted.accepted.files()).map_err(failed)?;
+    Ok(admitted)
+}
+
+impl Libvirt {
+    /// For a dry run: the admission, and what can be told of Prepare with no QEMU. It says why the
+    /// engine would be refused, if only that would.
+    pub fn rehearse_arrival(
+        &self,
+        (domain, memory_mib): (&Domain, u64),
+        offer: &Offer,
+        local: &LocalFiles,
+    ) -> Result<Option<String>, Error> {
+        if let (None, Err(refusal)) = (&offer.stream, self.check_destination()) {
+            return Ok(Some(refusal));
+        }
+        let Admitted { accepted, .. } = check(self, (domain, memory_mib), offer, local)?;
+        let xmls = offer.definition.iter().chain([&offer.xml]).map(|xml| DomainXml::parse(xml));
+        let xmls = xmls.collect::<Result<Vec<_>, _>>().map_err(failed)?;
+        let files = Vec::from_iter(xmls.iter().flat_map(DomainXml::overwritten_files));
+        self.check_unowned(&files, |other| other.name != domain.name)
+            .map_err(failed)?
+            .map_err(failed)?;
+        xmls.last().map(|live| self.check_tpm(domain, live)).transpose().map_err(failed)?;
+        self.check_secrets(&offer.xml).map_err(failed)?;
+        if offer.stream.is_some() {
+            return self
+                .confinement()
+                .map_err(failed)?
+                .socket(domain)
+                .map(|_| None)
+                .map_err(failed);
+        }
+        Ok(accepted.foresee().map_err(failed)?.map(|why| Error::Untested(why).to_string()))
+    }
 }
 
 pub(crate) fn failed(reason: impl ToString) -> Error {

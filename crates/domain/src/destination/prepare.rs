@@ -18,15 +18,13 @@ use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::doubt::Doubt;
-use crate::inventory::local_files::LocalFiles;
 use crate::metadata::Belongings;
-use crate::offer::Accepted;
 use crate::record::{Record, Side};
 use crate::storage::arriving::ArrivingDisks;
 use crate::storage::files::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::storage::mirror::exports;
 use crate::storage::proven_files::ProvenFiles;
-use crate::workarounds::{definition_probe, tpm_placeholder};
+use crate::workarounds::tpm_placeholder;
 use crate::{Libvirt, find_qemu};
 
 /// Ends a prepared QEMU that no move has taken over. Closing its connection would too, but only when
@@ -57,8 +55,6 @@ impl Arrival {
         (mut disks, doubt): (ArrivingDisks, &Doubt),
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
-        let check = |stream| qemu::check_stream(stream, libvirt.trusts_sources());
-        offer.stream.iter().try_for_each(check).map_err(failed)?;
         let Admitted { accepted, settings } =
             admit(libvirt, (domain, memory_mib), offer, &mut disks)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
@@ -169,30 +165,6 @@ impl Arrival {
         *this.waiting.lock() =
             prepared.job.take().map(|job| Waiting { job, carrier, sockets, taps });
         Ok(this)
-    }
-
-    /// For a dry run: fails if [`Self::prepare`] would, as far as can be told with no QEMU. Says why
-    /// the engine would be refused, if only that would.
-    pub fn rehearse(
-        libvirt: &Libvirt,
-        domain: (&Domain, u64),
-        offer: &Offer,
-        local: &LocalFiles,
-    ) -> Result<Option<String>, Error> {
-        libvirt
-            .check_tpm(domain.0, &DomainXml::parse(&offer.xml).map_err(failed)?)
-            .map_err(failed)?;
-        if let Err(refusal) = libvirt.check_destination() {
-            return Ok(Some(refusal));
-        }
-        let admitting = local.admit(libvirt, offer).map_err(failed)?;
-        let accepted = Accepted::new(&admitting, domain, offer).map_err(failed)?;
-        crate::definition::check_no_managed_save(domain.0).map_err(failed)?;
-        if let Some(xml) = &accepted.offer.definition {
-            let mut connection = libvirt.connect().map_err(failed)?;
-            definition_probe::check_accepted(&mut connection, xml).map_err(failed)?;
-        }
-        Ok(accepted.foresee().map_err(failed)?.map(|why| Error::Untested(why).to_string()))
     }
 }
 

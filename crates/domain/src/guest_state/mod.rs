@@ -12,7 +12,6 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::disks::Source;
 use decant_libvirt::{Domain, DomainXml, XmlView};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
@@ -24,7 +23,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::state_copies::files_of;
 use self::tpm::is_known_as_shared;
 use crate::Libvirt;
-use crate::plan::{Defined, Handling};
 use crate::storage::error::DiskError;
 use crate::storage::files::own_files::OwnFiles;
 
@@ -46,28 +44,20 @@ pub(crate) type Fingerprint = (u64, u64);
 impl Libvirt {
     /// The state that the `definition` has and the running domain lacks, as after `virsh create` of other
     /// XML. No migration carries that, so it must be shared.
-    pub(crate) fn plan_defined_state(
+    pub(crate) fn uncarried_state(
         &self,
         live: &DomainXml<'_>,
         definition: &DomainXml<'_>,
-    ) -> Result<Vec<Defined>, String> {
-        let (carried, mut shared) = (files_of(live), Vec::new());
-        for path in files_of(definition).into_iter().filter(|it| !carried.contains(it)) {
-            // Any other storage could hang, and the survey with it.
-            let is_yet_to_be_made =
-                || path.starts_with(LIBVIRT_DIRECTORY) && path.try_exists().is_ok_and(|it| !it);
-            if is_within(&path, &self.directories) {
-                let (source, handling) = (Source::File(path.clone()), Handling::Shared);
-                shared.push(Defined { source, path, handling, is_open_ended: false });
-            } else if !is_yet_to_be_made() {
-                return Err(format!(
-                    "in its definition, the TPM state or UEFI variables in {} would be left behind, \
-                     since the running domain does not have them; restart it as it is defined",
-                    path.display()
-                ));
-            }
-        }
-        Ok(shared)
+    ) -> Vec<PathBuf> {
+        // Any other storage could hang, and the survey with it.
+        let is_yet_to_be_made = |path: &PathBuf| {
+            path.starts_with(LIBVIRT_DIRECTORY)
+                && !is_within(path, &self.directories)
+                && path.try_exists().is_ok_and(|exists| !exists)
+        };
+        let carried = files_of(live);
+        let files = files_of(definition).into_iter();
+        files.filter(|path| !carried.contains(path) && !is_yet_to_be_made(path)).collect()
     }
 
     /// On a source: the files of the running domain's state that no other host will write.

@@ -1,12 +1,11 @@
 //! The files other than disks that libvirt's own migration overwrites on its destination, such as UEFI
 //! variables. libvirt does not ask whose they are.
 
-use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use decant_libvirt::{Connection, Domain, DomainXml, Error, Uuid, XmlView};
+use decant_libvirt::{Domain, DomainXml, Error, Uuid};
 use parking_lot::Mutex;
 
 use super::real_paths::follow;
@@ -85,20 +84,6 @@ fn check_paths(files: &[PathBuf], owners: &[Inventory]) -> Result<(), String> {
         let taken = owner.files.iter().map(|it| &it.path).find(|it| files.contains(it));
         taken.map_or(Ok(()), |path| Err(belongs(path, owner)))
     })
-}
-
-/// On the source: those files, and the ones that the domain's next start would write.
-pub fn overwritten_files(
-    connection: &mut Connection,
-    domain: &Domain,
-) -> Result<Vec<PathBuf>, Error> {
-    let mut files = BTreeSet::new();
-    for xml in
-        connection.definition(domain)?.iter().chain([&connection.xml(domain, XmlView::Live)?])
-    {
-        files.extend(DomainXml::parse(xml)?.overwritten_files());
-    }
-    Ok(files.into_iter().collect())
 }
 
 /// Refuses a domain with a device whose memory is a file. Nobody has chosen its destination, where that

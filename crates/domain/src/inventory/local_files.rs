@@ -16,7 +16,7 @@ use decant_vmm::disks::is_within;
 use serde_json::{Value, json};
 
 use crate::Libvirt;
-use crate::plan::{Chooser, Definition, DiskPlan, Handling};
+use crate::plan::{Chooser, Definition, DiskPlan, Handling, Wishes};
 
 /// Why the engine leaves a domain to QEMU's stream, for which libvirt merges a chain's bitmaps.
 const HAS_BITMAPS: &str = "a backing file of a disk that is copied has persistent bitmaps, and \
@@ -70,15 +70,15 @@ impl Libvirt {
         (domain, qemu): (&Domain, &Process),
         copies: Option<&Copies>,
     ) -> Result<Result<Vec<Disk>, String>, Error> {
-        let plan = match copies.filter(|it| **it != Copies::None) {
-            None => self.plan_disks(connection, domain)?,
-            Some(copies) => {
-                match self.plan_for_caller(connection, domain, (copies, None, Definition::Stays)) {
-                    Ok(plan) => plan,
-                    Err(refusal) => return Ok(Err(refusal)),
-                }
-            }
+        let wishes = match copies.filter(|copies| **copies != Copies::None) {
+            None => Wishes::default(),
+            copies => Wishes { copies, destination_xml: None, definition: Definition::Stays },
         };
+        let plan = self.plan(&self.facts(connection, domain, wishes)?, wishes)?;
+        // The lists' refusals are the vetting's too, which words them for the engine.
+        if let (Chooser::Caller, Some(refusal)) = (plan.chooser, &plan.refusal) {
+            return Ok(Err(refusal.clone()));
+        }
         let disks = Vec::from_iter(plan.images.iter().filter_map(|it| match &it.handling {
             Handling::Copied { disk, .. } => Some(Disk::clone(disk)),
             _ => None,

@@ -51,10 +51,8 @@ const UNKNOWN: PauseReason = Other(0);
 /// What the engine, the move's guard or the agent wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Goal {
-    /// Opens the job. If the disks were examined before that, they are examined again.
-    Begin {
-        was_examined: bool,
-    },
+    /// Opens the job, and examines the domain under it.
+    Begin,
     /// Ends the job of a move that the engine has never had.
     Abandon,
     /// Has QEMU's own stream send the guest, which that pauses whenever it sees fit.
@@ -145,10 +143,8 @@ pub(crate) enum Call {
     Begin,
     /// Starts to watch the guest's own events.
     Watch,
-    /// Fails if neither carrier, or not this one, can move the domain as it is now.
-    Vet,
-    /// Fails if the disks are not as they were examined.
-    Reexamine,
+    /// Describes the domain and its disks. Fails if neither carrier, or not this one, can move it.
+    Examine,
     /// Records the move, and begins to track the guest's RAM.
     Track,
     /// Has libvirtd keep the job if the agent dies.
@@ -243,7 +239,7 @@ pub(crate) enum Question {
     /// As [`Call::Lock`], but waits only a moment.
     TryLock,
     IsLibvirtdUp,
-    IsAsOffered,
+    /// Whether the QEMU that was found before Begin is still the domain's, and so is the one that was examined.
     IsExaminedQemu,
     /// `virsh define` and `virsh edit` take no job. The answer is of the definition that is stamped next.
     IsDefinitionAsOffered,
@@ -303,7 +299,7 @@ pub(crate) enum Answer {
 pub(crate) enum Refusal {
     #[error("its QEMU has ended")]
     Exited,
-    #[error("it was changed while its destination was being prepared")]
+    #[error("its disks were changed while its move was being set up")]
     Changed,
     #[error("the domain was restarted while its move was being set up")]
     Restarted,
@@ -341,7 +337,7 @@ pub(crate) type Turn = (Answer, Facts);
 pub(crate) fn next(goal: Goal, turns: &[Turn]) -> Next {
     let mut attempt = Attempt { turns, turn: 0 };
     let outcome = match goal {
-        Goal::Begin { was_examined } => attempt.begin(was_examined),
+        Goal::Begin => attempt.begin(),
         Goal::Abandon => attempt.call(Call::Lock).and_then(|()| attempt.cancel()),
         Goal::Send => attempt.send(),
         Goal::Mind => attempt.mind(),
@@ -388,23 +384,19 @@ impl Deref for Attempt<'_> {
 
 /// Until the guest may run elsewhere.
 impl Attempt<'_> {
-    fn begin(&mut self, was_examined: bool) -> Flow {
+    fn begin(&mut self) -> Flow {
         self.call(Call::Begin)?;
-        catch(self.look_under_job(was_examined))?.or_else(|failure| {
+        catch(self.look_under_job())?.or_else(|failure| {
             self.cancel()?;
             Err(failure)
         })
     }
 
-    fn look_under_job(&mut self, was_examined: bool) -> Flow {
+    fn look_under_job(&mut self) -> Flow {
         self.call(Call::Watch)?;
-        require(self.ask(Question::IsAsOffered)?, Refusal::Changed)?;
-        self.call(Call::Vet)?;
-        if was_examined {
-            let is_same = self.ask(Question::IsExaminedQemu)?;
-            require(is_same || is_planted(Sabotage::AnyQemuPasses), Refusal::Restarted)?;
-            self.call(Call::Reexamine)?;
-        }
+        self.call(Call::Examine)?;
+        let is_same = self.ask(Question::IsExaminedQemu)?;
+        require(is_same || is_planted(Sabotage::AnyQemuPasses), Refusal::Restarted)?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts an old QEMU.
         if self.ledger.stays_paused {
             self.call(Call::Activate)?;

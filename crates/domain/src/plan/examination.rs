@@ -1,97 +1,86 @@
-//! The proof of a caller's disks, which the source leads: it asks the destination about each image.
+//! The source's look at a domain's storage: it marks the images of a plan, and says what the destination
+//! must find. For a move it runs under libvirt's job, so what it finds stays true. Every check belongs here.
+
+use std::path::PathBuf;
 
 use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Finding, Image};
-use decant_libvirt::disks::Disk;
-use decant_libvirt::{Domain, XmlView};
+use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::disks::{Marks, is_unlocked, verify};
 use decant_vmm::storage::Storage;
 
 use super::flattening::flatten;
-use super::premises::{Premises, Subject};
+use super::{Chooser, DiskPlan, Handling, Located, Purpose, Wishes};
 use crate::Libvirt;
+use crate::inventory::open_images::recorded_files;
 use crate::inventory::users::check_no_writer;
-use crate::plan::{DiskPlan, Handling, Order};
+use crate::recovery::left_behind::Original;
 use crate::storage::arriving::locate;
 use crate::storage::copies::config_drive;
 use crate::storage::marking::{
-    Marked, Purpose, check_fit_to_leave, check_no_snapshot, find_originals, list_bitmaps,
+    Marked, check_fit_to_leave, check_no_snapshot, find_originals, list_bitmaps,
 };
 use crate::storage::network::source::redirect;
 use crate::storage::text;
 
-/// What the destination has found, once it has every image that is not copied.
-pub struct Examined {
-    /// Keep them until the destination has admitted the domain.
+/// Asks the destination what it has at the paths of some images. Only the proxy's source can.
+pub type Examiner<'a> = &'a dyn Fn(Vec<Image>) -> Result<Vec<Finding>, String>;
+
+/// What an examination has found.
+pub(crate) struct Examined {
     pub marks: Marks,
-    /// Those that QEMU will open, and the places of the copies.
+    /// Those that the destination is to have, and the places of the copies.
     pub images: Vec<Image>,
     /// Whether a disk is copied whole, though the caller has asked for its top image alone.
     pub is_flattened: bool,
+    /// The files that the move would leave behind.
+    pub originals: Vec<Original>,
 }
 
 impl Libvirt {
-    /// As [`Self::mark_disks`], for a caller's migration that decant makes itself. `examine` settles
-    /// which of the images that are only read are shared, and which are each host's own.
-    pub(crate) fn mark_for_caller(
+    pub(crate) fn examine(
         &self,
-        domain: &Domain,
-        carrier: MigrationEngine,
-        order: Order<'_>,
-        mut examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<(Premises, Examined), String> {
-        let mut libvirt = self.connect().map_err(text)?;
-        let subject = Subject::find(&mut libvirt, domain)?;
-        let plan = self.plan_for_caller(&mut libvirt, domain, order)?;
-        let (libvirt, plan, (_, destination_xml, definition)) = (&mut libvirt, &plan, order);
-        let defined = definition.disks(libvirt, domain).map_err(text)?;
-        let (marks, mut marked) =
-            self.mark(libvirt, domain, (plan, Some(carrier)), Purpose::Move, None)?;
-        let own = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-        let sent = Disk::all_in(destination_xml.unwrap_or(&own)).map_err(text)?;
-        marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
+        (libvirt, domain): (&mut Connection, &Domain),
+        (wishes, carrier): (Wishes<'_>, MigrationEngine),
+        purpose: Purpose,
+        ask: Option<Examiner<'_>>,
+    ) -> Result<Examined, String> {
+        let facts = self.facts(libvirt, domain, wishes).map_err(text)?;
+        let plan = &self.plan(&facts, wishes).map_err(text)?;
+        plan.refusal.clone().map_or(Ok(()), Err)?;
+        check_no_sharer(plan, libvirt, domain).map_err(text)??;
+        let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
+        marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
         let originals =
             find_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
-        let theirs = destination_xml.map(Disk::all_in).transpose().map_err(text)?;
-        redirect(marked.iter_mut().map(|it| &mut it.image), &theirs.unwrap_or_default());
-        let (mut settled, mut asked): (Vec<_>, Vec<_>) =
-            marked.into_iter().partition(|it| matches!(it.image.expected, Expected::Vacant { .. }));
-        let mut examined = Examined { marks, images: Vec::new(), is_flattened: false };
-        let mut differences = Vec::new();
-        while !asked.is_empty() {
-            // A request has room for one disk's contents.
-            let has_contents = |it: &Marked| {
-                matches!(it.image.expected, Expected::Identical { contents: Some(_), .. })
-            };
-            let count = asked.iter().position(has_contents).map_or(asked.len(), |it| it + 1);
-            let batch = Vec::from_iter(asked.drain(..count));
-            let findings = examine(batch.iter().map(|it| it.image.clone()).collect())?;
-            if findings.len() != batch.len() {
-                return Err("the destination did not answer for every image".into());
-            }
-            for (mut marked, finding) in batch.into_iter().zip(findings) {
-                match examined.note(plan, &mut marked, finding) {
-                    Ok(true) => settled.extend((!marked.image.only_defined).then_some(marked)),
-                    Ok(false) => asked.push(marked),
-                    Err(why) if marked.handling == Handling::Compared => {
-                        differences.push((marked.path, why));
-                    }
-                    Err(why) => return Err(why),
+        if wishes.destination_xml.is_some() {
+            redirect(marked.iter_mut().map(|marked| &mut marked.image), &facts.sent);
+        }
+        let defined = facts.arriving_definition(wishes.definition).map_err(text)?;
+        let mut is_flattened = false;
+        match (plan.chooser, ask) {
+            (Chooser::Caller, Some(ask)) => {
+                let differences = settle(plan, &marks, &mut marked, ask)?;
+                is_flattened = !differences.is_empty();
+                if is_flattened {
+                    let flat =
+                        plan.flattened_for(&differences, &[&*facts.sent, &defined].concat())?;
+                    flatten(libvirt, (plan, carrier), &flat, &mut marked).map_err(text)?;
                 }
+                plan.mark_chains((&facts.sent, &defined), carrier, &mut marked)?;
             }
+            (_, Some(ask)) => send_small_disks(plan, &marks, &marked, ask).map_err(text)?,
+            (_, None) => {}
         }
-        if !differences.is_empty() {
-            let flattened = plan.flattened_for(&differences, &[&sent[..], &defined].concat())?;
-            examined.is_flattened = true;
-            flatten(libvirt, (plan, carrier), &flattened, &mut settled).map_err(text)?;
+        check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
+        if plan.chooser == Chooser::Decant && carrier == MigrationEngine::Decant {
+            self.offer_bases(libvirt, domain, &marks, &mut marked).map_err(text)?;
         }
-        check_fit_to_leave(examined.marks.pid(), Purpose::Move).map_err(text)?;
-        list_bitmaps(libvirt, domain, &mut settled, Purpose::Move).map_err(text)?;
-        plan.mark_chains((&sent, &defined), carrier, &mut settled)?;
-        examined.images = settled.into_iter().map(|it| it.image).collect();
-        let (images, hashed) = (examined.images.clone(), examined.marks.take_hashed());
-        let (carrier, plan) = (Some(carrier), plan.clone());
-        Ok((Premises { carrier, subject, plan, images, hashed, originals }, examined))
+        // Last, since QEMU would wait for storage that hangs, and the guest with it.
+        list_bitmaps(libvirt, domain, &mut marked, purpose).map_err(text)?;
+        let images = marked.into_iter().map(|marked| marked.image).collect();
+        Ok(Examined { marks, images, is_flattened, originals })
     }
 
     /// On the destination: compares each image with its source's.
@@ -117,42 +106,143 @@ impl Libvirt {
     }
 }
 
-impl Examined {
-    /// `false` if the destination is to be asked again: to compare an image that is not shared, or to take
-    /// the contents of a [small one](config_drive) that differs.
-    fn note(
-        &mut self,
-        plan: &DiskPlan,
-        marked: &mut Marked,
-        finding: Finding,
-    ) -> Result<bool, String> {
-        let Marked { image, path, handling } = marked;
-        let is_file = !matches!(image.expected, Expected::Device { .. });
-        match finding.difference {
-            None if image.only_defined => {}
-            None => {
-                if let Expected::Identical { contents, .. } = &mut image.expected {
-                    *contents = None;
-                }
-            }
-            Some(why) if *handling == Handling::SharedOrCompared && is_file => {
-                *handling = Handling::Compared;
-                image.expected = match image.only_defined {
-                    true => self.marks.add_unopened(path, true)?.ok_or(why)?,
-                    false => self.marks.hash(path)?,
-                };
-                return Ok(false);
-            }
-            Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
-            Some(why) => {
-                let Expected::Identical { contents: contents @ None, .. } = &mut image.expected
-                else {
-                    return Err(why);
-                };
-                *contents = plan.contents_to_send(&self.marks.storage, path).map_err(text)?;
-                return contents.as_ref().map(|_| false).ok_or(why);
+/// Has the destination say which of the images that are only read are shared, and which are each host's
+/// own. Leaves in `marked` those that its QEMU will open, and gives those whose contents differ.
+fn settle(
+    plan: &DiskPlan,
+    marks: &Marks,
+    marked: &mut Vec<Marked>,
+    ask: Examiner<'_>,
+) -> Result<Vec<(PathBuf, String)>, String> {
+    let is_there = |marked: &mut Marked| !matches!(marked.image.expected, Expected::Vacant { .. });
+    let (mut asked, mut differences) =
+        (Vec::from_iter(marked.extract_if(.., is_there)), Vec::new());
+    while !asked.is_empty() {
+        // A request has room for one disk's contents.
+        let has_contents = |marked: &Marked| {
+            matches!(marked.image.expected, Expected::Identical { contents: Some(_), .. })
+        };
+        let count = asked.iter().position(has_contents).map_or(asked.len(), |index| index + 1);
+        let batch = Vec::from_iter(asked.drain(..count));
+        let findings = ask(batch.iter().map(|marked| marked.image.clone()).collect())?;
+        if findings.len() != batch.len() {
+            return Err("the destination did not answer for every image".into());
+        }
+        for (mut one, finding) in batch.into_iter().zip(findings) {
+            match is_settled(plan, marks, &mut one, finding) {
+                Ok(true) => marked.extend((!one.image.only_defined).then_some(one)),
+                Ok(false) => asked.push(one),
+                Err(why) if one.handling == Handling::Compared => differences.push((one.path, why)),
+                Err(why) => return Err(why),
             }
         }
-        Ok(true)
     }
+    Ok(differences)
+}
+
+/// `false` if the destination is to be asked again: to compare an image that is not shared, or to take
+/// the contents of a [small one](config_drive) that differs.
+fn is_settled(
+    plan: &DiskPlan,
+    marks: &Marks,
+    marked: &mut Marked,
+    finding: Finding,
+) -> Result<bool, String> {
+    let Marked { image, path, handling } = marked;
+    let is_file = !matches!(image.expected, Expected::Device { .. });
+    match finding.difference {
+        None if image.only_defined => {}
+        None => {
+            if let Expected::Identical { contents, .. } = &mut image.expected {
+                *contents = None;
+            }
+        }
+        Some(why) if *handling == Handling::SharedOrCompared && is_file => {
+            *handling = Handling::Compared;
+            image.expected = match image.only_defined {
+                true => marks.add_unopened(path, true)?.ok_or(why)?,
+                false => marks.hash(path)?,
+            };
+            return Ok(false);
+        }
+        Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
+        Some(why) => {
+            let Expected::Identical { contents: contents @ None, .. } = &mut image.expected else {
+                return Err(why);
+            };
+            *contents = plan.contents_to_send(&marks.storage, path).map_err(text)?;
+            return contents.as_ref().map(|_| false).ok_or(why);
+        }
+    }
+    Ok(true)
+}
+
+/// The destination fills a blank file with each. As it prepares, it refuses one that still differs.
+fn send_small_disks(
+    plan: &DiskPlan,
+    marks: &Marks,
+    marked: &[Marked],
+    ask: Examiner<'_>,
+) -> std::io::Result<()> {
+    for Marked { image, path, .. } in marked {
+        let mut image = image.clone();
+        if let Expected::Identical { contents, .. } = &mut image.expected
+            && let Some(found) = plan.contents_to_send(&marks.storage, path)?
+        {
+            *contents = Some(found);
+            if let Err(error) = ask(vec![image]) {
+                tracing::warn!(?path, error, "cannot send a small disk");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if the domain would get its own copy of a local image, by which it sees another
+/// domain's writes, or that one its.
+fn check_no_sharer(
+    plan: &DiskPlan,
+    libvirt: &mut Connection,
+    domain: &Domain,
+) -> Result<Result<(), String>, Error> {
+    if plan.images.iter().all(|it| it.handling == Handling::Shared) {
+        return Ok(Ok(()));
+    }
+    let own = recorded_files(libvirt, domain);
+    for other in libvirt.active_domains()?.iter().filter(|it| it.uuid != domain.uuid) {
+        let disks = match libvirt.disks(other, false) {
+            Err(error) if error.is_no_domain() => continue,
+            disks => disks?,
+        };
+        // The other domain may have one of these files by another path.
+        let theirs = recorded_files(libvirt, other);
+        let path_of = |source: &Source| {
+            let path = libvirt.path_of(source).ok()??;
+            let same = own.iter().find(|(_, file)| theirs.get(&path) == Some(file));
+            Some(same.map_or(path, |it| it.0.clone()))
+        };
+        if let Some(path) = parted_image(plan, &disks, path_of) {
+            return Ok(Err(format!(
+                "`{}` has {} open too, and one of the two writes to it, so a copy would part \
+                 them; use one in `directories`",
+                other.name,
+                path.display()
+            )));
+        }
+    }
+    Ok(Ok(()))
+}
+
+pub(super) fn parted_image(
+    plan: &DiskPlan,
+    others: &[Disk],
+    mut path_of: impl FnMut(&Source) -> Option<PathBuf>,
+) -> Option<PathBuf> {
+    let mut sources = others.iter().flat_map(|disk| disk.sources().map(move |it| (disk, it)));
+    sources.find_map(|(disk, source)| {
+        let is_split = |it: &Located| {
+            it.is_copied() || it.handling == Handling::Compared && disk.writes_to(source)
+        };
+        path_of(source).filter(|path| plan.images.iter().any(|it| it.path == *path && is_split(it)))
+    })
 }

@@ -164,7 +164,7 @@ pub(crate) fn flatten(
             *is_flat = targets.contains(&&*disk.target);
             // QEMU's stream copies all disks in one manner.
             if *is_flat || carrier == MigrationEngine::Libvirt {
-                *space = thin_bytes(libvirt, (disk, path), format, false, Some(carrier))?;
+                *space = thin_bytes(libvirt, (disk, path), format, false, carrier)?;
             }
         }
     }
@@ -198,7 +198,7 @@ mod tests {
         let (disk, format) = (disks(disk).remove(0).into(), "qcow2".into());
         let mut images = vec![located("/top", Handling::Copied { disk, format, is_top_only })];
         images.extend(proves_base.then(|| located("/base", Handling::SharedOrCompared)));
-        DiskPlan::of_images(images)
+        DiskPlan { images, ..DiskPlan::new(crate::Chooser::Caller) }
     }
 
     #[test]

@@ -1,253 +1,147 @@
-//! How a domain's move begins at its source: the offer, libvirt's job, and the examination of its disks.
-//!
-//! A departure hands its guest over only on [premises](crate::plan::premises) that were found under its
-//! own job, for its own QEMU. The functions here are the only way to give it any.
+//! How a domain's move begins at its source: libvirt's job, then [the description](crate::set_up) under
+//! that job, and only then what is done to QEMU. A departure has no other way to get a job.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use decant_api::MigrationEngine;
-use decant_api::agent::Offer;
-use decant_api::disks::{Finding, Image};
-use decant_api::proxy::Copies;
 use decant_api::stream::Stream;
-use decant_libvirt::PauseReason::User;
 use decant_libvirt::disks::Disk;
-use decant_libvirt::{Domain, DomainXml, Parameter, State, XmlView, flags};
-use decant_vmm::disks::Marks;
+use decant_libvirt::{Begun, DomainXml, XmlView};
+use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::vcpu_threads;
 use decant_vmm::{Error, Process};
 use serde_json::json;
 
 use super::runner::{Caller, Trouble};
 use super::stream::Sending;
-use super::{Departure, Disks, is_migrating_out};
-use crate::carrier::layout::Layout;
+use super::{Departure, Disks};
 use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
 use crate::guest_state::state_copies;
 use crate::job::{self, JOB, Job};
-use crate::machine::source::{Answer, Call, Facts, Goal, Ledger, Question, Refusal};
-use crate::plan::examination::Examined;
-use crate::plan::premises::Premises;
-use crate::plan::{DiskPlan, Order};
+use crate::machine::source::{
+    self as machine, Answer, Call, Facts, Goal, Ledger, Question, Refusal,
+};
+use crate::plan::Purpose;
 use crate::record::{Pause, Record};
 use crate::recovery::left_behind::note_departure;
+use crate::set_up::{Description, Findings, Request, failed};
 use crate::storage::error::DiskError;
 use crate::storage::files::owners::DiskOwner;
 use crate::storage::images::activation;
-use crate::storage::marking::Purpose;
+use crate::storage::images::bitmap_storage::spares;
 use crate::storage::mirror::Mirror;
 use crate::storage::network::samples::Sampler;
 use crate::storage::network::source::ServerWatch;
-use crate::storage::text;
-use crate::survey::has_long_job;
-use crate::{End, Libvirt, Mover, check_no_mapped_file, find_qemu, read_status, suspension, veto};
+use crate::{Libvirt, suspension, veto};
 
 impl Departure {
-    /// What a destination needs in order to prepare for the domain. Nothing here changes.
-    pub fn offer(libvirt: &Libvirt, domain: &Domain) -> Result<Offer, Error> {
-        Self::offer_by(libvirt, domain, None)
-    }
-
-    /// The same, for a move by QEMU's own stream.
-    pub fn offer_stream(
+    /// Opens the domain's job, and says what its destination is to hear. A failure leaves the domain as it was.
+    pub fn open(
         libvirt: &Libvirt,
-        domain: &Domain,
-        stream: Stream,
-    ) -> Result<Offer, Error> {
-        let offer = Self::offer_by(libvirt, domain, Some(stream))?;
-        // One that only the definition has would be left behind.
-        for xml in offer.definition.iter().chain([&offer.xml]) {
-            let xml = DomainXml::parse(xml).map_err(failed)?;
-            check_no_mapped_file(&xml).map_err(cannot_carry)?;
-        }
-        Ok(offer)
-    }
-
-    fn offer_by(
-        libvirt: &Libvirt,
-        domain: &Domain,
-        stream: Option<Stream>,
-    ) -> Result<Offer, Error> {
-        let mut connection = libvirt.connect().map_err(failed)?;
-        // This Begin would wait for that job, and hold up every other call on the domain meanwhile.
-        if read_status(domain).is_ok_and(|it| has_long_job(&it) && !is_migrating_out(&it)) {
-            return Err(failed("libvirt has another job on it; see `virsh domjobinfo`"));
-        }
-        let unguarded = libvirt.check_no_lazy_refcounts(&mut connection, domain);
-        unguarded.map_err(failed)?.map_err(failed)?;
-        let mut ask = || {
-            let (parameters, flags) = arguments_of(stream.as_ref());
-            let begun = connection.begin_with(domain, &parameters, flags)?;
-            let definition = connection.definition(domain)?;
-            let layout = stream.is_none().then(|| Layout::query(&mut connection, domain));
-            let (regions, sizes) = layout.transpose()?.map(|it| (it.regions, it.sizes)).unzip();
-            let mut regions = Vec::from_iter(regions.into_iter().flatten().map(|it| it.name));
-            let is_paused = connection.state(domain)? == State::Paused(User);
-            Ok::<_, decant_libvirt::Error>(Offer {
-                xml: begun.xml,
-                cookie: begun.cookie,
-                autostart: definition.is_some() && connection.autostart(domain)?,
-                definition,
-                checkpoints: connection.checkpoints(domain)?,
-                paused_regions: is_paused.then(|| std::mem::take(&mut regions)),
-                regions,
-                small_blocks: sizes.unwrap_or_default(),
-                stream: stream.clone(),
-            })
-        };
-        ask().map_err(|error| match error {
-            // Only the engine's search for the guest's RAM asks QEMU.
-            decant_libvirt::Error::Monitor(_) => cannot_carry(error),
-            _ => failed(error),
-        })
-    }
-
-    /// Opens the job for a domain whose destination has prepared for the `offer`, on the `premises` of
-    /// [`Libvirt::mark_disks`]. Fails if either has changed since.
-    pub fn begin(
-        libvirt: &Libvirt,
-        offer: &Offer,
-        premises: Premises,
+        request: Request<'_>,
         file: &Path,
-    ) -> Result<Arc<Self>, Error> {
-        let (departure, premises) = Opening::open(libvirt, offer, None, Some(premises), file)?;
-        let relied =
-            departure.rely_on(premises.expect("they were examined again")).map_err(unproven);
-        // Another thread may drop the departure last, and the job must be over before the caller hears.
-        relied.inspect_err(|_| _ = departure.conclude(End::Runs)).map(|()| departure)
+    ) -> Result<(Arc<Self>, Description), Error> {
+        let (mut connection, domain) = (libvirt.connect().map_err(failed)?, request.domain);
+        let qemu = request.find_idle_qemu(&mut connection)?;
+        let live = connection.xml(domain, XmlView::Live).map_err(failed)?;
+        let xml = DomainXml::parse(&live).map_err(failed)?;
+        let mut stream = request.stream(libvirt, &mut connection, request.destination_xml())?;
+        // The job needs the stream's options, and only the examination under that job settles them, as when
+        // an overlay must be copied whole. So it may take a second job.
+        let mut is_first = true;
+        loop {
+            suspension::begin(domain, &xml).map_err(failed)?;
+            let (job, begun, found, departure) = Default::default();
+            let mut opening = Opening {
+                libvirt,
+                request,
+                stream: &stream,
+                qemu: &qemu,
+                file,
+                job,
+                begun,
+                found,
+                departure,
+            };
+            let outcome = opening.run(&domain.name, Goal::Begin);
+            let Opening { found, departure, .. } = opening;
+            let Err(trouble) = outcome else {
+                let (found, departure) = found.zip(departure).expect("the machine tracks it last");
+                return Ok((departure.guarded()?, found.description));
+            };
+            drop(departure);
+            suspension::end(domain);
+            if spares::may_exist(domain) {
+                _ = spares::use_up(&mut connection, domain);
+            }
+            match (found.map(|found| found.own.stream), trouble) {
+                (Some(settled), _) if settled != stream && std::mem::take(&mut is_first) => {
+                    stream = settled
+                }
+                (_, Trouble::Worded(error)) => return Err(error),
+                // A veto says what to do about it, which libvirt's refusal does not.
+                (_, trouble) => {
+                    let veto = veto::of_domain(&mut connection, domain, &live).ok().flatten();
+                    return Err(veto.map_or_else(|| failed(trouble), failed));
+                }
+            }
+        }
     }
 
-    /// Opens the job for the proxy's caller, who wants these `copies`. Its disks are examined next, by
-    /// [`Self::mark_disks`] or [`Self::mark_for_caller`], and only then does the destination prepare.
-    pub fn begin_for_caller(
-        libvirt: &Libvirt,
-        offer: &Offer,
-        copies: &Copies,
-        file: &Path,
-    ) -> Result<Arc<Self>, Error> {
-        Opening::open(libvirt, offer, Some(copies), None, file).map(|(departure, _)| departure)
+    /// Whether the domain starts with its host.
+    pub fn autostart(&self) -> bool {
+        self.copy.autostart
     }
 
-    /// [`Libvirt::mark_disks`] under the job, for a call that copies no disk.
-    pub fn mark_disks(&self) -> Result<(DiskPlan, Marks, Vec<Image>), String> {
-        let (libvirt, domain) = (&self.copy.libvirt, &self.copy.domain);
-        let (premises, marks, images) = libvirt.mark_disks(domain, None, Purpose::Move)?;
-        let plan = premises.plan.clone();
-        self.rely_on(premises).map(|()| (plan, marks, images))
-    }
-
-    /// Proves the disks where the caller has put them. `examine` asks the destination about some.
-    pub fn mark_for_caller(
-        &self,
-        order: Order<'_>,
-        examine: impl FnMut(Vec<Image>) -> Result<Vec<Finding>, String>,
-    ) -> Result<Examined, String> {
-        let (libvirt, domain) = (&self.copy.libvirt, &self.copy.domain);
-        let carrier = match self.copy.is_streamed() {
-            true => MigrationEngine::Libvirt,
-            false => MigrationEngine::Decant,
-        };
-        let (premises, examined) = libvirt.mark_for_caller(domain, carrier, order, examine)?;
-        self.rely_on(premises).map(|()| examined)
-    }
-
-    fn rely_on(&self, premises: Premises) -> Result<(), String> {
-        premises.check_qemu(self.copy.process().map_err(text)?)?;
-        note_departure(&self.copy.domain, &premises.originals).map_err(text)?;
-        let brings_definition = self.offered_definition.is_some();
-        state_copies::note_departure(&self.copy.libvirt, &self.copy.domain, brings_definition)
-            .map_err(text)?;
-        *self.hashed.lock() = Some(premises.hashed);
-        Ok(())
+    /// Once the destination has prepared: fails if something has happened that the job cannot prevent.
+    /// A reason to give way is left to the engine, which tells the destination.
+    pub fn check_set_up(&self) -> Result<(), Error> {
+        let is_lost = job::as_seen(self.job.lock().as_ref()) != machine::Job::Open;
+        if !self.copy.is_alive() {
+            return Err(failed(Refusal::Restarted));
+        } else if is_lost && self.reason_to_give_way().is_none() {
+            return Err(failed(Refusal::JobLost));
+        }
+        let confirmed = self.hashed.lock().iter().flatten().try_for_each(Hashed::confirm);
+        confirmed.map_err(|why| failed(DiskError::from(why)))
     }
 }
 
 /// Makes the calls of [`Goal::Begin`], before there is a [`Departure`].
 struct Opening<'a> {
     libvirt: &'a Libvirt,
-    offer: &'a Offer,
-    xml: DomainXml<'a>,
-    copies: Option<&'a Copies>,
+    request: Request<'a>,
+    stream: &'a Option<Stream>,
+    qemu: &'a Process,
     file: &'a Path,
-    domain: Domain,
-    qemu: Process,
-    premises: Option<Premises>,
     job: Option<Job>,
-    /// The domain's XML as Begin has given it.
-    begun: String,
-    mirrored: Vec<Disk>,
+    begun: Option<Begun>,
+    found: Option<Findings>,
     departure: Option<Departure>,
 }
 
-impl<'a> Opening<'a> {
-    /// Opens the job for the domain that was offered, unless it or its `premises` have changed since.
-    fn open(
-        libvirt: &'a Libvirt,
-        offer: &'a Offer,
-        copies: Option<&'a Copies>,
-        premises: Option<Premises>,
-        file: &'a Path,
-    ) -> Result<(Arc<Departure>, Option<Premises>), Error> {
-        let xml = DomainXml::parse(&offer.xml).map_err(failed)?;
-        let domain = xml.domain().map_err(failed)?;
-        let qemu = find_qemu(&domain).map_err(failed)?.ok_or(Error::Exited)?;
-        suspension::begin(&domain, &xml).map_err(failed)?;
-        let (name, goal) = (domain.name.clone(), Goal::Begin { was_examined: premises.is_some() });
-        let (job, begun, mirrored, departure) = Default::default();
-        let mut this = Self {
-            libvirt,
-            offer,
-            xml,
-            copies,
-            file,
-            domain,
-            qemu,
-            premises,
-            job,
-            begun,
-            mirrored,
-            departure,
-        };
-        this.run(&name, goal).map_err(|trouble| match trouble {
-            Trouble::Worded(error) => error,
-            Trouble::Refused(Refusal::Restarted) => unproven(trouble.to_string()),
-            _ => failed(trouble),
-        })?;
-        Ok((this.departure.expect("the machine tracks it last").guarded()?, this.premises))
-    }
-
-    fn is_as_offered(&self, job: &mut Job) -> Result<bool, decant_libvirt::Error> {
-        let Self { offer, domain, .. } = self;
-        Ok(self.xml.is_same_machine(&DomainXml::parse(&self.begun)?)
-            && job.definition(domain)? == offer.definition
-            && (offer.definition.is_some() && job.autostart(domain)?) == offer.autostart
-            && (job.state(domain)? == State::Paused(User)) == offer.is_paused()
-            && job.checkpoints(domain)? == offer.checkpoints)
-    }
-
-    /// Refuses what the survey and the offer would have, had they seen this QEMU as it is now.
-    fn vet(&mut self, job: &mut Job) -> Result<(), Trouble> {
-        let Self { libvirt, domain, qemu, copies, .. } = &*self;
-        let mirrored = match self.offer.stream {
-            None => libvirt.disks_to_mirror(job, (domain, qemu), *copies)?.map_err(cannot_carry)?,
-            Some(_) => Vec::new(),
-        };
-        let xml = job.xml(domain, XmlView::Live)?;
-        let refusal = veto::of_domain(job, domain, &xml)?;
-        let refusal = refusal.or(libvirt.check_no_lazy_refcounts(job, domain)?.err());
-        self.mirrored = mirrored;
-        refusal.map_or(Ok(()), |why| Err(failed(why).into()))
+impl Opening<'_> {
+    fn examine(&mut self, job: &mut Job) -> Result<(), Trouble> {
+        let begun = self.begun.take().expect("Begin comes first");
+        let found = self.request.describe(self.libvirt, (job, self.qemu), begun, Purpose::Move)?;
+        match self.found.insert(found).own.stream == *self.stream {
+            true => Ok(()),
+            false => Err(Refusal::Changed.into()),
+        }
     }
 
     fn track(&mut self, job: &mut Job) -> Result<Departure, Trouble> {
-        let mirrored = std::mem::take(&mut self.mirrored);
-        let Self { libvirt, offer, xml, domain, .. } = &*self;
-        let layout = offer.stream.is_none().then(|| Layout::query(job, domain)).transpose()?;
+        let (libvirt, domain, order) = (self.libvirt, self.request.domain, self.request.order());
+        let found = self.found.as_mut().expect("it is examined first");
+        let (mirrored, layout) = (std::mem::take(&mut found.mirrored), found.layout.take());
+        let (offer, xml) = (&found.own, &DomainXml::parse(&found.own.xml)?);
         let (regions, small_blocks) =
             layout.map(|layout| (layout.regions, layout.small_blocks)).unzip();
+        note_departure(domain, &found.originals).map_err(failed)?;
+        state_copies::note_departure(libvirt, domain, offer.definition.is_some())
+            .map_err(failed)?;
         let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
         let copied = Vec::from_iter(mirrored.iter().map(|disk| &*disk.target).chain(streamed));
         let record = Record {
@@ -257,7 +151,8 @@ impl<'a> Opening<'a> {
             disk_owners: DiskOwner::of_all_but(job, xml, &copied).map_err(failed)?,
             mirrored_disks: mirrored.len(),
             stays_paused: offer.is_paused(),
-            ..Record::of_source(domain, &self.qemu, Pause::None)?
+            keeps_definition: order.is_some_and(|order| !order.undefines_source),
+            ..Record::of_source(domain, self.qemu, Pause::None)?
         };
         let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
         let saver = small_blocks.map(|blocks| Saver::track(&this.copy, job, blocks, offer));
@@ -288,18 +183,17 @@ impl<'a> Opening<'a> {
             state: None.into(),
         });
         (this.watch, this.offered_definition) = (job.watch().cloned(), offer.definition.clone());
+        this.arrives_paused = order.is_some_and(|order| order.arrives_paused);
+        this.hashed = Some(found.description.marks.take_hashed()).into();
         Ok(this)
     }
 
     fn make_under(&mut self, job: &mut Job, call: Call) -> Result<Answer, Trouble> {
-        let (libvirt, domain) = (self.libvirt, &self.domain);
+        let (libvirt, domain) = (self.libvirt, self.request.domain);
         match call {
             Call::Ask(question) => {
                 return Ok(Answer::Is(match question {
-                    Question::IsAsOffered => self.is_as_offered(job)?,
-                    Question::IsExaminedQemu => {
-                        self.premises.iter().all(|premises| premises.check_qemu(&self.qemu).is_ok())
-                    }
+                    Question::IsExaminedQemu => self.qemu.is_alive(),
                     Question::HasStoppedItself => {
                         job.watch().is_some_and(|watch| watch.has_stopped_itself())
                     }
@@ -309,12 +203,7 @@ impl<'a> Opening<'a> {
                 }));
             }
             Call::Watch => job.start_watch(libvirt, domain)?,
-            Call::Vet => self.vet(job)?,
-            Call::Reexamine => {
-                let confirmed =
-                    self.premises.take().map(|premises| premises.confirm(libvirt, domain));
-                self.premises = confirmed.transpose().map_err(unproven)?;
-            }
+            Call::Examine => self.examine(job)?,
             Call::Activate => activation::activate(job, domain)?,
             Call::Track => self.departure = Some(self.track(job)?),
             Call::Cancel => job.confirm(domain, JOB, true)?,
@@ -328,13 +217,13 @@ impl<'a> Opening<'a> {
 
 impl Caller for Opening<'_> {
     fn facts(&self) -> Facts {
-        let Offer { stream, autostart, .. } = self.offer;
+        let offer = self.found.as_ref().map(|found| &found.own);
         let ledger = Ledger {
             pause: Pause::None,
-            is_streamed: stream.is_some(),
-            stays_paused: self.offer.is_paused(),
+            is_streamed: self.stream.is_some(),
+            stays_paused: offer.is_some_and(|offer| offer.is_paused()),
             is_suspended: false,
-            autostart: *autostart,
+            autostart: offer.is_some_and(|offer| offer.autostart),
             is_stamped: false,
             keeps_definition: false,
         };
@@ -344,9 +233,9 @@ impl Caller for Opening<'_> {
 
     fn make(&mut self, call: Call) -> Result<Answer, Trouble> {
         let Some(mut job) = self.job.take() else {
-            let (parameters, flags) = arguments_of(self.offer.stream.as_ref());
-            let (job, begun) = Job::begin(self.libvirt, &self.domain, &parameters, flags)?;
-            (self.job, self.begun) = (Some(job), begun.xml);
+            let (parameters, flags) = self.request.begin_arguments(self.stream.as_ref());
+            let (job, begun) = Job::begin(self.libvirt, self.request.domain, &parameters, flags)?;
+            (self.job, self.begun) = (Some(job), Some(begun));
             return Ok(Answer::Done);
         };
         let answer = self.make_under(&mut job, call);
@@ -356,23 +245,4 @@ impl Caller for Opening<'_> {
         }
         answer
     }
-}
-
-fn failed(why: impl ToString) -> Error {
-    Error::failed("begin its migration", why)
-}
-
-fn unproven(why: String) -> Error {
-    failed(DiskError::from(why))
-}
-
-fn cannot_carry(reason: impl ToString) -> Error {
-    Error::cannot_carry("begin its migration", reason)
-}
-
-/// Begin's parameters and flags for either carrier.
-fn arguments_of(stream: Option<&Stream>) -> (Vec<(&str, Parameter)>, u32) {
-    // The proof of the disks takes the place of libvirt's guess at which are shared.
-    let engine = (Vec::new(), flags::LIVE | flags::UNSAFE);
-    stream.map_or(engine, |it| (qemu::parameters(it), qemu::flags(it)))
 }

@@ -75,8 +75,8 @@ pub struct Departure {
     hashed: Mutex<Option<Vec<Hashed>>>,
     /// The definition that the destination was given. A later agent has no use for it.
     offered_definition: Option<String>,
-    /// See [`Self::arrive_paused`]. Only the agent that saves the state needs it.
-    arrives_paused: AtomicBool,
+    /// Whether its caller wants the guest paused on the destination. If the move fails, it runs on here.
+    arrives_paused: bool,
     /// Is told the stamp of that definition at the pause.
     on_stamp: OnceLock<Box<dyn Fn(Stamp) + Send + Sync>>,
 }
@@ -88,13 +88,8 @@ impl Departure {
         _ = self.on_stamp.set(Box::new(note));
     }
 
-    /// Has the guest stay paused on its destination. If the move fails, the guest runs on here.
-    pub fn arrive_paused(&self) {
-        self.arrives_paused.store(true, Ordering::Relaxed);
-    }
-
     /// How many disks the engine's move copies.
-    pub fn mirrored_disks(&self) -> usize {
+    fn mirrored_disks(&self) -> usize {
         self.copy.record().mirrored_disks
     }
 
@@ -133,7 +128,7 @@ impl Departure {
             sampler: Sampler::default(),
             hashed: None.into(),
             offered_definition: None,
-            arrives_paused: false.into(),
+            arrives_paused: false,
             on_stamp: OnceLock::new(),
         }
     }
@@ -199,8 +194,7 @@ impl Departure {
         hashed.iter().try_for_each(Hashed::check).map_err(|why| Error::failed(ACTION, why))?;
         state_copies::stamp(domain, is_streamed);
 
-        let is_suspended =
-            self.ledger().is_suspended || self.arrives_paused.load(Ordering::Relaxed);
+        let is_suspended = self.ledger().is_suspended || self.arrives_paused;
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
         let reboot = self.carries_reboot.load(Ordering::Relaxed).then_some(reboot::NOTE);
         let notes = String::from_iter(reboot.into_iter().chain(note.as_deref()));

@@ -207,7 +207,7 @@ impl<'a> Runner<'a> {
             Question::AbortsOnInactiveDisks => activation::may_abort(self.connection()?, domain)?,
             Question::HasLockManager => copy.libvirt.has_lock_manager(),
             Question::HasReloadedBitmaps => has_reloaded_bitmaps(self.connection()?, domain)?,
-            Question::IsAsOffered | Question::IsExaminedQemu => {
+            Question::IsExaminedQemu => {
                 unreachable!("only Begin asks that")
             }
         })
@@ -256,7 +256,7 @@ impl Caller for Runner<'_> {
             Call::Reload => copy.reload()?,
 
             Call::Lock => self.job = Some(departure.job.lock()),
-            Call::Begin | Call::Watch | Call::Vet | Call::Reexamine | Call::Track => {
+            Call::Begin | Call::Watch | Call::Examine | Call::Track => {
                 unreachable!("a departure has begun")
             }
             Call::KeepJob => self.job().iter_mut().for_each(|job| job.keep(domain)),

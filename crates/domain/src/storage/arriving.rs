@@ -16,7 +16,6 @@ use decant_vmm::disks::{
 use decant_vmm::storage::{Stat, Storage};
 
 use super::error::DiskError;
-use super::marking::Purpose;
 use super::mirror::exports::Export;
 use super::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
 use crate::Libvirt;
@@ -25,8 +24,8 @@ use crate::inventory::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::inventory::file_conflicts::Reservation;
 use crate::inventory::local_files::LocalFiles;
 use crate::inventory::users::check_no_writer;
-use crate::plan::Chooser;
 use crate::plan::flattening::check_own_definition;
+use crate::plan::{Chooser, Purpose};
 use crate::recovery::left_behind::{Original, note_arrival};
 use crate::storage::copies::copy_targets::{Place, Target, Wanted, pin};
 use crate::storage::copies::space::{Booking, Copy};

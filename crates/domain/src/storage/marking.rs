@@ -8,9 +8,9 @@ use std::time::Duration;
 use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Image, Volume};
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
+use decant_libvirt::{Connection, Domain, DomainXml};
 use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claims};
-use decant_vmm::disks::{Hashed, Marks, find_image, place_id};
+use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
 
@@ -20,9 +20,8 @@ use crate::inventory::descriptors::{Named, OpenFile, readable_files};
 use crate::inventory::open_images::check_not_swapped;
 use crate::inventory::real_paths::read_header;
 use crate::inventory::users::chain_below;
-use crate::plan::premises::{Premises, Subject};
-pub use crate::plan::purpose::Purpose;
-use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, is_device};
+use crate::plan::facts::Facts;
+use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, Purpose};
 use crate::recovery::left_behind::Original;
 use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::storage::images::qcow2::Header;
@@ -54,69 +53,19 @@ impl Marked {
 }
 
 impl Libvirt {
-    /// On the source: marks the shared images, and says what the destination must find. No job is held,
-    /// so [`Departure::begin`](crate::Departure::begin) looks at all of it again.
-    pub fn mark_disks(
-        &self,
-        domain: &Domain,
-        carrier: Option<MigrationEngine>,
-        purpose: Purpose,
-    ) -> Result<(Premises, Marks, Vec<Image>), String> {
-        self.examine(domain, carrier, purpose, None)
-    }
-
-    /// Every check of a move's disks belongs here, so that it is made under the job too. `hashed` is what an
-    /// earlier examination has read.
-    pub(crate) fn examine(
-        &self,
-        domain: &Domain,
-        carrier: Option<MigrationEngine>,
-        purpose: Purpose,
-        hashed: Option<Vec<Hashed>>,
-    ) -> Result<(Premises, Marks, Vec<Image>), String> {
-        let mut libvirt = self.connect().map_err(text)?;
-        let subject = Subject::find(&mut libvirt, domain)?;
-        let plan = self.plan_disks(&mut libvirt, domain).map_err(text)?;
-        plan.refusal.clone().map_or(Ok(()), Err)?;
-        plan.check_no_sharer(&mut libvirt, domain).map_err(text)??;
-        let (marks, mut marked) =
-            self.mark(&mut libvirt, domain, (&plan, carrier), purpose, hashed)?;
-        check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
-        marked.iter().try_for_each(|it| check_no_snapshot(&marks, it)).map_err(text)?;
-        let originals = find_originals(self, domain, (&marks, &marked), Chooser::Decant);
-        let originals = originals.map_err(text)?;
-        if carrier == Some(MigrationEngine::Decant) {
-            self.offer_bases(&mut libvirt, domain, &marks, &mut marked).map_err(text)?;
-        }
-        // Last, since QEMU would wait for storage that hangs, and the guest with it.
-        list_bitmaps(&mut libvirt, domain, &mut marked, purpose).map_err(text)?;
-        let images = Vec::from_iter(marked.into_iter().map(|marked| marked.image));
-        let (plan, hashed) =
-            (plan.measured(&mut libvirt, domain).map_err(text)?, marks.take_hashed());
-        let premises =
-            Premises { carrier, subject, plan, images: images.clone(), hashed, originals };
-        Ok((premises, marks, images))
-    }
-
     /// Marks the images of a plan, and whatever other storage the domain's QEMU has open.
     pub(crate) fn mark(
         &self,
-        libvirt: &mut Connection,
-        domain: &Domain,
-        (plan, carrier): (&DiskPlan, Option<MigrationEngine>),
-        purpose: Purpose,
-        hashed: Option<Vec<Hashed>>,
+        (libvirt, domain): (&mut Connection, &Domain),
+        facts: &Facts,
+        (plan, carrier): (&DiskPlan, MigrationEngine),
     ) -> Result<(Marks, Vec<Marked>), String> {
         check_not_swapped(libvirt, domain)?;
         self.check_leaving_labels(libvirt, domain, plan)?;
         let qemu = find_qemu(domain).map_err(text)?.ok_or("it has no QEMU")?;
-        let marks = match hashed {
-            Some(hashed) => Marks::again(qemu.pid(), hashed),
-            None => Marks::new(qemu.pid()),
-        };
-        let (marks, mut marked) = (marks.map_err(text)?, Vec::new());
+        let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
         self.mark_tpms(&marks.storage, libvirt, domain)?;
-        let unlisted = self.unlisted_storage(&marks.storage, libvirt, (domain, qemu.pid()))?;
+        let unlisted = self.unlisted_storage(&marks.storage, facts, qemu.pid())?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
@@ -145,8 +94,8 @@ impl Libvirt {
         }
         for OpenFile { path, stat, is_writable, .. } in unlisted {
             let source = if stat.is_device() { Source::Device } else { Source::File }(path.clone());
-            let handling = self.handle_unplanned(plan.chooser, &source, &path, is_writable);
-            let marked = handling.and_then(|it| mark(path, source, it));
+            let (handling, allowed) = self.handle(plan.chooser, (&source, &path), is_writable);
+            let marked = allowed.and_then(|()| mark(path, source, handling));
             marked.map_err(|why| {
                 format!(
                     "its QEMU has a file open that its XML does not name: {why}; or if that is no \
@@ -155,7 +104,7 @@ impl Libvirt {
             })?;
         }
         let copied = Vec::from_iter(plan.copied());
-        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied, purpose)? {
+        for image in self.describe_network_disks(libvirt, (domain, qemu.pid()), &copied)? {
             marked.push(Marked { path: image.path.clone(), image, handling: Handling::Shared });
         }
         for disk in &plan.network.defined {
@@ -177,37 +126,19 @@ impl Libvirt {
         Ok((marks, marked))
     }
 
-    /// For an image that only QEMU's descriptors or a header show. No migration copies it.
-    fn handle_unplanned(
-        &self,
-        chooser: Chooser,
-        source: &Source,
-        path: &Path,
-        is_written: bool,
-    ) -> Result<Handling, String> {
-        match (chooser, self.handling(source, path, is_written)) {
-            (Chooser::Caller, _) => Ok(Handling::for_caller(is_written)),
-            (_, Handling::Shared) => {
-                self.check_shared(path, is_device(source, path)).map(|()| Handling::Shared)
-            }
-            (_, handling) => Ok(handling),
-        }
-    }
-
     /// The storage that the domain's QEMU has open, and that neither its XML nor an operator's word
     /// accounts for. Each file comes once.
     fn unlisted_storage(
         &self,
         storage: &Storage,
-        libvirt: &mut Connection,
-        (domain, pid): (&Domain, i32),
+        facts: &Facts,
+        pid: i32,
     ) -> Result<Vec<OpenFile>, String> {
-        let xml = libvirt.xml(domain, XmlView::Live).map_err(text)?;
-        let xml = DomainXml::parse(&xml).map_err(text)?;
+        let xml = DomainXml::parse(&facts.xml).map_err(text)?;
         let mut named = Named::other_than_disks(storage, &xml).map_err(text)?;
-        for source in libvirt.disks(domain, false).map_err(text)?.iter().flat_map(Disk::sources) {
-            let path = libvirt.path_of(source).map_err(text)?;
-            path.into_iter().try_for_each(|it| named.add(storage, it)).map_err(text)?;
+        let sources = facts.live.iter().flat_map(Disk::sources);
+        for path in sources.filter_map(|source| facts.path_of(source)) {
+            named.add(storage, path).map_err(text)?;
         }
         let mut files = readable_files(storage, pid).map_err(text)?;
         files.retain(|it| it.is_storage && !named.has(it) && !self.is_vouched_file(&xml, &it.path));
@@ -227,8 +158,9 @@ impl Libvirt {
         let chain = top.is_open_ended.then(|| chain_below(&marks.storage, &top.path));
         for path in chain.transpose().map_err(text)?.into_iter().flatten() {
             let source = Source::File(path.clone());
-            let handling = self.handle_unplanned(chooser, &source, &path, false);
-            all.push((path, source, handling.map_err(|it| format!("in its definition, {it}"))?));
+            let (handling, allowed) = self.handle(chooser, (&source, &path), false);
+            allowed.map_err(|why| format!("in its definition, {why}"))?;
+            all.push((path, source, handling));
         }
         let mut images = Vec::new();
         for (path, source, handling) in all {
@@ -271,7 +203,7 @@ pub(crate) fn list_bitmaps(
 pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
     await_sleeping_requests(pid, REQUEST_TIMEOUT)?;
     match purpose {
-        Purpose::Move | Purpose::Recheck => keep_claims(pid).and_then(|()| check_locks(pid)),
+        Purpose::Move => keep_claims(pid).and_then(|()| check_locks(pid)),
         Purpose::DryRun => check_locks_unclaimed(pid),
     }
 }
@@ -347,10 +279,10 @@ pub(crate) fn thin_bytes(
     (disk, path): (&Disk, &Path),
     format: &str,
     is_top_only: bool,
-    carrier: Option<MigrationEngine>,
+    carrier: MigrationEngine,
 ) -> Result<Option<u64>, decant_libvirt::Error> {
     let (data, file) = (|| qemu_img::measure(path, &disk.format).ok(), || path.metadata().ok());
-    Ok(match (format, carrier == Some(MigrationEngine::Decant) || libvirt.can_detect_zeroes()?) {
+    Ok(match (format, carrier == MigrationEngine::Decant || libvirt.can_detect_zeroes()?) {
         ("qcow2", _) if is_top_only => file().map(|it| it.blocks() * 512),
         ("qcow2", true) => data(),
         ("qcow2", false) => data().zip(file()).map(|(data, file)| data.max(file.len())),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Outgoing};
+use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Offered, Outgoing};
 use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
@@ -14,6 +14,8 @@ use crate::store::LEASE;
 
 /// A repair that did not help is repeated no sooner than this.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a destination may take to prove a domain's disks, for which it may hash a base image.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Leader {
     /// Forgets a VM that is `failed`, and has its hosts discard what is left of it.
@@ -149,62 +151,65 @@ impl Leader {
     }
 
     async fn tell_hosts(&self, outgoing: &Outgoing) -> Result<(), (Error, VmOutcome)> {
-        let attempt = &outgoing.attempt;
-        let prepared = self.prepare_destination(attempt).await;
-        prepared.map_err(|error| (error, VmOutcome::Stayed))?;
-        let start = self.ask(&attempt.source, async |agent| agent.outgoing(outgoing).await);
-        let Err(error) = start.await else { return Ok(()) };
-        let may_have_begun = matches!(error, Error::Unanswered { sent: true, .. });
-        let cancel = self.ask(&attempt.destination, async |agent| agent.cancel(attempt.id).await);
-        let certain = cancel.await.is_ok() || !may_have_begun;
-        Err((error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt }))
+        let Attempt { id, vm, source, destination, .. } = &outgoing.attempt;
+        let prepared = match vm.domain() {
+            Some(_) => self.carry_offer(&outgoing.attempt).await,
+            None => self.prepare_launch(&outgoing.attempt).await,
+        };
+        let failure = match prepared {
+            Ok(()) => {
+                let start = self.ask(source, async |agent| agent.outgoing(outgoing).await);
+                let Err(error) = start.await else { return Ok(()) };
+                let may_have_begun = matches!(error, Error::Unanswered { sent: true, .. });
+                let cancel = self.ask(destination, async |agent| agent.cancel(*id).await);
+                let certain = cancel.await.is_ok() || !may_have_begun;
+                (error, if certain { VmOutcome::Stayed } else { VmOutcome::InDoubt })
+            }
+            Err(error) => (error, VmOutcome::Stayed),
+        };
+        if vm.domain().is_some() {
+            // The set-up also ends by itself, after a while.
+            _ = self.ask(source, async |agent| agent.unmark_disks(*id).await).await;
+        }
+        Err(failure)
     }
 
-    /// Has the destination prove the VM's disks, and start a VMM that waits for it.
-    async fn prepare_destination(&self, attempt: &Attempt) -> Result<(), Error> {
+    /// The source sets a domain's move up. Its destination takes that only from a controller, which
+    /// so grants it.
+    async fn carry_offer(&self, attempt: &Attempt) -> Result<(), Error> {
+        let Attempt { vm, source, destination, .. } = attempt;
+        let Offered { offer, images } =
+            self.ask(source, async |agent| agent.offer(attempt).await).await?;
+        let images = match images {
+            Some(images) => images,
+            None => self.ask(source, async |agent| agent.mark_disks(attempt).await).await?,
+        };
+        let incoming = IncomingDomain { attempt: attempt.clone(), offer, images };
+        let more = PROOF_TIMEOUT + decant_api::prepare_timeout(vm.memory_mib);
+        self.ask(destination, async |agent| agent.allowing(more).incoming_domain(&incoming).await)
+            .await
+            .map(drop)
+    }
+
+    /// Has the destination prove the disks of a VM that decant launches, and start a VMM that waits for it.
+    async fn prepare_launch(&self, attempt: &Attempt) -> Result<(), Error> {
+        let Attempt { id, vm, source, destination, .. } = attempt;
+        let launch =
+            async || self.ask(destination, async |agent| agent.incoming(attempt).await).await;
+        if !vm.may_have_disks() {
+            return launch().await.map(drop);
+        }
         let prepared = async {
-            self.verify_disks(attempt).await?;
-            self.announce(attempt).await
+            let images = self.ask(source, async |agent| agent.mark_disks(attempt).await).await?;
+            let incoming = IncomingDisks { attempt: attempt.clone(), images };
+            self.ask(destination, async |agent| agent.verify_disks(&incoming).await).await?;
+            launch().await
         };
         let prepared = prepared.await;
         // Only now, since the destination looks for them beside the files that its VMM has opened.
         // They also go by themselves, after a while.
-        if attempt.vm.may_have_disks() {
-            _ = self.ask(&attempt.source, async |agent| agent.unmark_disks(attempt.id).await).await;
-        }
-        prepared
-    }
-
-    /// For a domain, the destination needs the source's offer.
-    async fn announce(&self, attempt: &Attempt) -> Result<(), Error> {
-        let Attempt { vm, source, destination, .. } = attempt;
-        let prepared = if vm.domain().is_some() {
-            let offer = self.ask(source, async |agent| agent.offer(attempt).await).await?;
-            let incoming = IncomingDomain { attempt: attempt.clone(), offer, images: Vec::new() };
-            let more = decant_api::prepare_timeout(vm.memory_mib);
-            self.ask(destination, async |agent| {
-                agent.allowing(more).incoming_domain(&incoming).await
-            })
-            .await
-        } else {
-            self.ask(destination, async |agent| agent.incoming(attempt).await).await
-        };
+        _ = self.ask(source, async |agent| agent.unmark_disks(*id).await).await;
         prepared.map(drop)
-    }
-
-    async fn verify_disks(&self, attempt: &Attempt) -> Result<(), Error> {
-        if !attempt.vm.may_have_disks() {
-            return Ok(());
-        }
-        let images =
-            self.ask(&attempt.source, async |agent| agent.mark_disks(attempt).await).await?;
-        let incoming = IncomingDisks { attempt: attempt.clone(), images };
-        match incoming.images.is_empty() {
-            true => Ok(()),
-            false => {
-                self.ask(&attempt.destination, async |it| it.verify_disks(&incoming).await).await
-            }
-        }
     }
 
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, Delta, FailedCheck, FencingToken, GrantedDisks,
-    IncomingDisks, IncomingDomain, Needs, Offer, Outgoing, Pace, Rehearsal, Report, Resolve,
+    IncomingDisks, IncomingDomain, Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve,
     SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
@@ -107,9 +107,10 @@ routes! {
     /// Expect a VM
     INCOMING = POST "/v2/incoming" as CONTROLLER_COMMAND,
         fn incoming(; takes Attempt) gives Migration;
-    /// Describe a libvirt domain for its destination
-    OFFER = POST "/v2/offer" as CONTROLLER_COMMAND, fn offer(; takes Attempt) gives Offer;
-    /// Expect a libvirt domain that decant's engine will move
+    /// Set a libvirt domain's move up on its source, and describe it for its destination
+    /// The source holds libvirt's job until the move is sent or cancelled, or this connection ends.
+    OFFER = POST "/v2/offer" as CONTROLLER_COMMAND, fn offer(; takes Attempt) gives Offered;
+    /// Expect a libvirt domain
     INCOMING_DOMAIN = POST "/v2/incoming-domain" as CONTROLLER_COMMAND,
         fn incoming_domain(; takes IncomingDomain) gives Migration;
     /// The same, from its source, which must first leave a grant in this host's libvirtd

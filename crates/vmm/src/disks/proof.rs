@@ -38,8 +38,6 @@ pub struct Marks {
     pub storage: Storage,
     pid: i32,
     hashed: Mutex<Vec<Hashed>>,
-    /// Unset for a second look, which must find the files that the first has hashed.
-    may_hash: bool,
 }
 
 impl Marks {
@@ -49,12 +47,7 @@ impl Marks {
     }
 
     fn with(storage: Storage, pid: i32) -> Self {
-        Self { storage, pid, hashed: Mutex::default(), may_hash: true }
-    }
-
-    /// For a second look at the same images. It takes each hash from the first, and makes none.
-    pub fn again(pid: i32, hashed: Vec<Hashed>) -> io::Result<Self> {
-        Ok(Self { hashed: hashed.into(), may_hash: false, ..Self::new(pid)? })
+        Self { storage, pid, hashed: Mutex::default() }
     }
 
     /// The files that were hashed so far. Keep them until the guest has been handed over.
@@ -133,7 +126,7 @@ impl Marks {
     fn identical(&self, path: &Path, image: &Stat) -> io::Result<Expected> {
         let mut all = self.hashed.lock();
         let is_image = |hashed: &&Hashed| hashed.stat().is_same(image);
-        if self.may_hash && !all.iter().any(|hashed| is_image(&hashed)) {
+        if !all.iter().any(|hashed| is_image(&hashed)) {
             all.push(Hashed::read(path)?);
         }
         let replaced = || io::Error::other("it was replaced while the move was being set up");

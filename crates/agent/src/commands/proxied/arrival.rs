@@ -3,14 +3,13 @@
 use decant_api::agent::{Accepted, GrantedDisks, IncomingDomain};
 use decant_api::disks::Finding;
 use decant_api::{Problem, ProblemKind};
-use decant_domain::Chooser;
+use decant_domain::{Chooser, copies_in};
 use decant_http::AuditEntry;
 use decant_libvirt::Connection;
 
-use super::StartError;
-use super::departure::copies_in;
 use crate::commands::Agent;
 use crate::commands::domains::Placer;
+use crate::commands::obstacle::StartError;
 use crate::domains::handle_of;
 use crate::grant;
 use crate::inventory::Entry;

@@ -1,27 +1,21 @@
-//! Sets up a caller's move on its source, by the first carrier that both hosts accept.
+//! A caller's move on its source: [the set-up](crate::commands::set_up), by the first carrier that both
+//! hosts accept. The source carries the offer itself, on a [grant].
 
+use std::cell::OnceCell;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Accepted, Attempt, IncomingDomain, Offer, Outgoing};
-use decant_api::disks::{Expected, Finding, Image};
-use decant_api::proxy::{Copies, Order};
-use decant_api::stream::{Stream, StreamValue};
-use decant_api::{MigrationId, Parameters, Postcopy, Problem};
-use decant_domain::definition::Stamp;
-use decant_domain::workarounds::interrupts;
-use decant_domain::{Definition, Departure, End, Examined, LIBRARIES, Libvirt, Mover};
-use decant_engine::Guest;
+use decant_api::agent::{Accepted, Attempt, IncomingDomain, Outgoing};
+use decant_api::proxy::Order;
+use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
+use decant_domain::{Description, Libvirt, Orderer, Request};
 use decant_http::AgentClient;
-use decant_libvirt::{Domain, DomainXml, PauseReason, State, XmlView, flags};
+use decant_libvirt::{PauseReason, State};
 use decant_trust::Principal;
-use decant_vmm::Vmm;
-use decant_vmm::disks::Marks;
 
-use super::{CannotCarry, RETRY_INTERVAL, StartError, invalid};
+use super::{RETRY_INTERVAL, invalid};
 use crate::commands::Agent;
-use crate::commands::disks::refusal;
+use crate::commands::obstacle::{CannotCarry, StartError};
 use crate::domains::{handle_of, leftover};
 use crate::epochs::now_ms;
 use crate::grant;
@@ -37,16 +31,13 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
 const SOURCE_GRACE_MS: u64 = 10_000;
 
 /// One caller's move, until a carrier has it. The VM's lock is held.
-struct SetUp<'a> {
+struct Call<'a> {
     agent: &'a Agent,
     libvirt: &'a Libvirt,
     peers: &'a Peers,
     order: &'a Order,
-    domain: Domain,
     /// It names no destination yet.
     attempt: Attempt,
-    /// The stand-in for the copy's RAM file.
-    file: PathBuf,
 }
 
 impl Agent {
@@ -57,7 +48,6 @@ impl Agent {
         order: &Order,
         peers: &Peers,
     ) -> Result<(), StartError> {
-        self.check_not_stopping()?;
         if order.needs_tls && peers.identity.is_none() {
             let why = "the call asks for TLS, and this host's agent has `plaintext = true`; give \
                        the agents certificates, or leave out --tls and --tunnelled";
@@ -72,11 +62,7 @@ impl Agent {
             return Err(invalid(why).into());
         }
         let _vm_lock = self.vm_locks.lock(&name);
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let xml = connection.xml(&domain, XmlView::Live).map_err(internal)?;
-        interrupts::why_not(&domain, &xml).map_or(Ok(()), |why| Err(invalid(why)))?;
-        let max_downtime_ms = connection.max_downtime(&domain);
-        drop(connection);
+        let max_downtime_ms = libvirt.connect().and_then(|mut it| it.max_downtime(&domain));
         let attempt = Attempt {
             id,
             ticket: grant::new_ticket(),
@@ -87,18 +73,13 @@ impl Agent {
             parameters: parameters(order, max_downtime_ms.map_err(internal)?, timeout_ms(libvirt)),
             timed_by_controller: false,
         };
-        let file = {
-            let host = self.fresh_host();
-            Self::admit_outgoing(&host, &attempt)?;
-            host.vm_dir(&name).expect("an entry has a directory").ram.clone()
-        };
-        let mut set_up = SetUp { agent: self, libvirt, peers, order, domain, attempt, file };
-        match (set_up.by_engine(), &order.stream) {
-            (Err(StartError::CannotCarry(CannotCarry(why))), Some(stream)) => {
+        let mut call = Call { agent: self, libvirt, peers, order, attempt };
+        match (call.start(MigrationEngine::Decant), &order.stream) {
+            (Err(StartError::CannotCarry(CannotCarry(why))), Some(_)) => {
                 tracing::info!(vm = name, %why, "trying QEMU's own stream");
                 // The destination may have noted the first try.
-                set_up.attempt.epoch += 1;
-                set_up.by_stream(stream)
+                call.attempt.epoch += 1;
+                call.start(MigrationEngine::Libvirt)
             }
             (outcome, _) => outcome,
         }
@@ -120,166 +101,35 @@ impl Agent {
     }
 }
 
-impl SetUp<'_> {
-    fn by_engine(&self) -> Result<(), StartError> {
-        let Self { libvirt, order, domain, .. } = self;
-        let own = Departure::offer(libvirt, domain).map_err(StartError::of_carrier)?;
-        let mut sent = own.clone();
-        if let Some(xml) = &order.destination_xml {
-            let checked =
-                libvirt.connect().and_then(|mut it| it.check_destination_xml(domain, xml));
-            sent.xml = checked.map_err(internal)?;
-            if self.definition() == Definition::Goes && own.definition.is_some() {
-                let fits = libvirt.check_definition_fits(domain, xml);
-                fits.map_err(refusal)?;
-            }
-        }
-        self.start(&own, sent, |departure, sent| {
-            if order.copies != Copies::None {
-                let Examined { marks, images, .. } = self.mark_callers_disks(departure)?;
-                return Ok((marks, images));
-            }
-            libvirt.check_same_places(domain, &sent.xml).map_err(refusal)?;
-            let (disks, marks, mut images) = departure.mark_disks().map_err(refusal)?;
-            images.retain(|it| !it.only_defined || self.definition() == Definition::Goes);
-            disks.redirect(&mut images, &sent.xml).map_err(internal)?;
-            for image in disks.small_disks(&marks.storage, &images).map_err(internal)? {
-                // The destination fills a blank file. As it prepares, it refuses one that still differs.
-                if let Err(error) = self.examiner()?(vec![image]) {
-                    tracing::warn!(vm = domain.name, error, "cannot send a small disk");
-                }
-            }
-            Ok((marks, images))
-        })
-    }
-
-    /// The job needs the stream's options, and only the examination under that job settles them. If it
-    /// finds that an overlay must be copied whole, the set-up starts once more.
-    fn by_stream(&self, wanted: &Stream) -> Result<(), StartError> {
-        let mut settled = None;
-        let outcome = self.try_stream(wanted, self.complete(wanted.clone())?, &mut settled);
-        settled.map_or(outcome, |stream| self.try_stream(wanted, stream, &mut None))
-    }
-
-    /// Fails, and leaves in `settled` what the caller's `wanted` stream comes to, unless that is `stream`.
-    fn try_stream(
-        &self,
-        wanted: &Stream,
-        stream: Stream,
-        settled: &mut Option<Stream>,
-    ) -> Result<(), StartError> {
-        let own = Departure::offer_stream(self.libvirt, &self.domain, stream.clone());
-        let own = own.map_err(StartError::of_carrier)?;
-        self.start(&own, own.clone(), |departure, _| {
-            let Examined { marks, images, is_flattened } = self.mark_callers_disks(departure)?;
-            let mut now = self.complete(wanted.clone())?;
-            if is_flattened {
-                now.flags = now.flags & !flags::NON_SHARED_INC | flags::NON_SHARED_DISK;
-            }
-            if now == stream {
-                return Ok((marks, images));
-            }
-            *settled = Some(now);
-            Err(refusal("they were changed while the move was being set up".into()).into())
-        })
-    }
-
-    /// Proves the disks where the caller has put them, whatever this host's lists say.
-    fn mark_callers_disks(&self, departure: &Departure) -> Result<Examined, StartError> {
-        let Order { copies, destination_xml, .. } = self.order;
-        let disks = (copies, destination_xml.as_deref(), self.definition());
-        Ok(departure.mark_for_caller(disks, self.examiner()?).map_err(refusal)?)
-    }
-
-    /// What has the destination examine images.
-    fn examiner(&self) -> Result<impl Fn(Vec<Image>) -> Result<Vec<Finding>, String>, Problem> {
-        let Self { order, peers, .. } = *self;
-        let name = peers.virsh.hostname(&order.uri).map_err(invalid)?;
-        Ok(move |images| {
-            let destination = Destination { name: &name, host: &order.host, uri: &order.uri };
-            peers.examine(destination, &order.uuid, images).map_err(|it| it.to_string())
-        })
-    }
-
-    /// Adds to the caller's stream what only this host knows.
-    fn complete(&self, mut stream: Stream) -> Result<Stream, Problem> {
-        let Self { libvirt, order, domain, .. } = self;
-        let xml = order.destination_xml.clone().map(StreamValue::Text);
-        stream.parameters.extend(xml.map(|it| ("destination_xml".into(), it)));
-        let disks = (&order.copies, order.destination_xml.as_deref());
-        let mut stream = libvirt.stream_for_caller(domain, stream, disks).map_err(internal)?;
-        let mut connection = libvirt.connect().map_err(internal)?;
-        let disks = libvirt.plan_disks(&mut connection, domain).map_err(internal)?;
-        stream.images_with_bitmaps =
-            disks.with_bitmaps(&mut connection, domain).map_err(internal)?;
-        Ok(stream)
-    }
-
-    fn definition(&self) -> Definition<'_> {
-        let Order { persists, persistent_xml, .. } = self.order;
-        Definition::of_call(*persists, persistent_xml.as_deref())
-    }
-
-    /// Opens the job for the domain's `own` offer, has the destination prepare for what is `sent`, and
-    /// starts the carrier. Whatever this host can refuse comes first, so that no QEMU is left waiting
-    /// there if the move has to be made in another way.
-    fn start(
-        &self,
-        own: &Offer,
-        sent: Offer,
-        mark_disks: impl FnOnce(&Departure, &Offer) -> Result<(Marks, Vec<Image>), StartError>,
-    ) -> Result<(), StartError> {
-        let Self { agent, libvirt, order, domain, file, .. } = self;
-        let offer = self.with_callers_definition(sent).map_err(internal)?;
-        // Before Begin compares the definition with the one that was offered.
-        let stamp = Stamp::of(domain).map_err(internal)?;
-        let departure = Departure::begin_for_caller(libvirt, own, &order.copies, file)
-            .map_err(StartError::of_carrier)?;
-        let start = || {
-            if order.arrives_paused {
-                departure.arrive_paused();
-            }
-            if !order.undefines_source {
-                departure.keep_definition().map_err(internal)?;
-            }
-            let (_marks, images) = mark_disks(&departure, &offer)?;
-            if offer.stream.is_none() && copies_in(&images) != departure.mirrored_disks() {
-                return Err(StartError::cannot_carry("it copies a disk from the network"));
-            }
-            let mut outgoing = self.prepare_destination(offer, images)?;
-            let asked = leftover::Asked {
-                destination: outgoing.attempt.destination.clone(),
-                host: order.host.clone(),
-                keeps_definition: !order.undefines_source,
-            };
-            leftover::save_asking(self.attempt.id, domain, (stamp, own.autostart), Some(asked))
-                .map_err(internal)?;
-            leftover::follow_stamp(self.attempt.id, &departure, stamp);
-            outgoing.attempt.parameters.postcopy_timeout_ms =
-                Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
-            let guest = Guest { vmm: departure.clone(), ram: file.clone() };
-            let send = || agent.engine.send_supervised(outgoing.clone(), guest);
-            let sent = agent.send_domain(&outgoing.attempt, departure.clone(), send);
-            sent.map(drop).map_err(StartError::Unsafe)
+impl Call<'_> {
+    /// Whatever this host can refuse comes first, so that no QEMU is left waiting on the destination if the
+    /// move has to be made in another way.
+    fn start(&self, carrier: MigrationEngine) -> Result<(), StartError> {
+        let Self { agent, libvirt, peers, order, attempt } = self;
+        let (domain, name) = (&handle_of(&attempt.vm)?, OnceCell::new());
+        let ask = |images| {
+            let name = name.get_or_init(|| peers.virsh.hostname(&order.uri));
+            let name = name.as_ref().map_err(ToString::to_string)?;
+            let destination = Destination { name, host: &order.host, uri: &order.uri };
+            peers.examine(destination, &order.uuid, images).map_err(|error| error.to_string())
         };
-        // The job must be over before the caller hears, and another thread may drop `departure` last.
-        start().inspect_err(|_| _ = departure.conclude(End::Runs))
-    }
-
-    /// Gives the offer the definition that libvirt's own migration would give the destination.
-    fn with_callers_definition(&self, offer: Offer) -> Result<Offer, decant_libvirt::Error> {
-        let Order { persistent_xml, persists, .. } = self.order;
-        let definition =
-            persistent_xml.as_ref().or(offer.definition.as_ref()).unwrap_or(&offer.xml);
-        let definition = DomainXml::parse(definition)?.without_preload(&LIBRARIES);
-        Ok(Offer { definition: persists.then_some(definition), autostart: false, ..offer })
+        let request = Request { domain, carrier, orderer: Orderer::Caller(order, &ask) };
+        let set_up = agent.set_up(attempt, request)?;
+        let mut outgoing = self.carry(&set_up.description)?;
+        outgoing.attempt.parameters.postcopy_timeout_ms =
+            Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
+        let asked = leftover::Asked {
+            destination: outgoing.attempt.destination.clone(),
+            host: order.host.clone(),
+            keeps_definition: !order.undefines_source,
+        };
+        Ok(agent.send_domain(set_up, outgoing, Some(asked)).map(drop)?)
     }
 
     /// Leaves the move's grant, and has the destination take it and prepare.
-    fn prepare_destination(
+    fn carry(
         &self,
-        offer: Offer,
-        images: Vec<Image>,
+        Description { offer, images, .. }: &Description,
     ) -> Result<Outgoing, StartError> {
         let Self { order, peers, .. } = self;
         let addresses = (order.host.as_str(), peers.port).to_socket_addrs();
@@ -287,7 +137,7 @@ impl SetUp<'_> {
         let grant = grant::of(&self.attempt);
         let destination = peers.virsh.leave(&order.uri, &grant).map_err(invalid)?;
         let attempt = Attempt { destination, ..self.attempt.clone() };
-        let incoming = IncomingDomain { attempt, offer, images };
+        let incoming = IncomingDomain { attempt, offer: offer.clone(), images: images.clone() };
         let address = self.announce(addresses, &incoming);
         let address = address.inspect_err(|_| peers.virsh.withdraw(&order.uri, &grant))?;
         Ok(Outgoing { attempt: incoming.attempt, address })
@@ -338,10 +188,6 @@ impl SetUp<'_> {
         }
         Err(last.into())
     }
-}
-
-pub(super) fn copies_in(images: &[Image]) -> usize {
-    images.iter().filter(|it| matches!(it.expected, Expected::Vacant { .. })).count()
 }
 
 fn timeout_ms(libvirt: &Libvirt) -> u64 {

@@ -9,7 +9,6 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use decant_api::disks::{Expected, Image};
 use decant_libvirt::Connection;
 use decant_vmm::disks::find_image;
 use decant_vmm::storage::Storage;
@@ -22,21 +21,6 @@ use crate::plan::DiskPlan;
 const MAX_BYTES: u64 = 1400 << 10;
 
 impl DiskPlan {
-    /// On the source: those of its `images` that are such disks, each with its contents.
-    pub fn small_disks(&self, storage: &Storage, images: &[Image]) -> io::Result<Vec<Image>> {
-        let mut small = Vec::new();
-        // The marked images begin with the plan's, in its order.
-        for (own, mut image) in self.images.iter().zip(images.iter().cloned()) {
-            if let Expected::Identical { contents, .. } = &mut image.expected
-                && let Some(found) = self.contents_to_send(storage, &own.path)?
-            {
-                *contents = Some(found);
-                small.push(image);
-            }
-        }
-        Ok(small)
-    }
-
     /// On the source: the file at `path` in Base64, if it is all of such a disk.
     pub(crate) fn contents_to_send(
         &self,

@@ -50,13 +50,17 @@ pub(crate) fn is_empty_drive(disk: &Disk) -> bool {
 
 impl Libvirt {
     /// For a disk that is not copied: fails if the XML for the destination changes what no proof looks at.
-    pub(crate) fn check_same_place(&self, own: &Disk, sent: &[Disk]) -> Result<(), String> {
-        let Some(theirs) = sent.iter().find(|it| it.target == own.target) else { return Ok(()) };
+    pub(crate) fn check_same_place(
+        &self,
+        own: &Disk,
+        theirs: &Disk,
+        is_same_image: bool,
+    ) -> Result<(), String> {
         let is_vouched = |disk| top(disk).map(|it| self.vouches_for(&it.location));
         let change = if own.offset != theirs.offset {
             "another slice"
         } else if (is_vouched(own), is_vouched(theirs)) == (Some(false), Some(true))
-            && !self.means_same_image(own, theirs)
+            && !is_same_image
         {
             "a server in `vouched_servers`, where its own is not"
         } else {
@@ -123,7 +127,7 @@ mod tests {
         slice.offset = 512;
         for theirs in [slice, stranger] {
             assert!(!host.means_same_image(&own, &theirs));
-            host.check_same_place(&own, &[theirs]).unwrap_err();
+            host.check_same_place(&own, &theirs, false).unwrap_err();
         }
     }
 

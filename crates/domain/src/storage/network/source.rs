@@ -18,7 +18,6 @@ use super::identity::{is_compared, is_provable, with_bitmaps};
 use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
-use crate::plan::purpose::Purpose;
 use crate::storage::error::DiskError;
 use crate::storage::text;
 use crate::{Found, Libvirt, find_qemu};
@@ -159,7 +158,6 @@ impl Libvirt {
         libvirt: &mut Connection,
         (domain, pid): (&Domain, i32),
         copied: &[&str],
-        purpose: Purpose,
     ) -> Result<Vec<Image>, String> {
         let (disks, mut found) = (libvirt.disks(domain, false).map_err(text)?, Vec::new());
         for disk in &disks {
@@ -169,9 +167,7 @@ impl Libvirt {
                 |it: &NetworkImage| is_copied && (it.is_top || !disk.local_servers.is_empty());
             self.check_unprovable(disk, is_copied, is_left)?;
             for image in provable(disk).filter(|it| !is_left(it)) {
-                // The destination's QEMU may have taken the server's last place by now.
-                let is_full = purpose == Purpose::Recheck && image.location.protocol == "nbd";
-                let attached = Attached { is_full, ..Attached::new(self, image) };
+                let attached = Attached::new(self, image);
                 found.push((disk, image, attached.answering(pid)?, attached));
             }
         }

@@ -1,4 +1,4 @@
-//! Why a caller's move did not start. Either way the domain is as it was.
+//! Why a domain's move did not start. Either way the domain is as it was.
 
 use decant_api::{Problem, ProblemKind};
 
@@ -33,6 +33,12 @@ impl StartError {
             CannotCarry { .. } | Untested(_) => Self::cannot_carry(error),
             _ => Self::Unsafe(Problem::new(ProblemKind::Internal, error)),
         }
+    }
+
+    /// What a controller is told. It chooses the way itself.
+    pub fn into_problem(self) -> Problem {
+        let (Self::CannotCarry(CannotCarry(problem)) | Self::Unsafe(problem)) = self;
+        problem
     }
 
     /// What a destination tells its source.
