@@ -83,7 +83,7 @@ def shared():
         host.sh(f"mkdir -p {W}/unlisted {QEMU}/nvram; mount -n --bind {W}/unlisted {QEMU}/nvram")
     web = boot(a)
     assert not move(web, b)
-    wait(lambda: not a.sh("ls /var/lib/libvirt/decant/departures"), 30, "the source to clear up")
+    wait(lambda: not a.sh("ls /var/lib/libvirt/decant/ledger"), 30, "the source to clear up")
     return restart(web)
 
 

@@ -11,10 +11,10 @@ fleet a b; await 60 listed web || fail "web is not listed"
 await 30 decant vm migrate web --to b --postcopy never --max-downtime 8s --no-wait || fail "no move"
 if [ "$1" = ran ]; then
     await 60 runs b web || fail "it does not run on b"
-    [ "$(ls -A "$W/b/var/lib/libvirt/decant/unfinished" 2>&1)" = "" ] || bug "b would say that the guest never ran"
+    { ! in_ledger b '"stage":"(prepared|unused)"' && ! grep -qs never-ran "$W/b/var/lib/libvirt/decant/ledger/outcomes"; } || bug "b would say that the guest never ran"
     fine "b has taken its word back"
 fi
-await 60 compgen -G "$W/a/var/lib/libvirt/decant/departures/*.gone" || fail "no handover"
+await 60 in_ledger a handed-over || fail "no handover"
 power_off a; power_off b; power_on a; power_on b; ip neighbour flush all; start_agent a
 await 60 test ! -e "$W/a$file" || fail "a has not set the disk aside"
 ! on a decant doctor --agent-config "$W/a/agent.toml" 2>&1 | grep "rm '$file" || bug "the doctor advises removing the guest's only disk"

@@ -31,7 +31,7 @@ fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$2" = late ]; then
     v a migrate web --live --p2p --persistent --bandwidth 1 qemu+tcp://b/system tcp://b & caller=$!
     await 50 test -e "$W/asked" && v a migrate-setspeed web 1000 && wait $caller || fail "the move"
-    await 60 eval 'rm -f "$W/asked"; listed web "b .*running" && [ -z "$(ls "$W/b/var/lib/libvirt/decant/ending")" ]' || bug "b never clears up"
+    await 60 eval 'rm -f "$W/asked"; listed web "b .*running" && ! in_ledger b disk_owners' || bug "b never clears up"
     grep -q '<iothreads>' "$W/b/etc/libvirt/qemu/web.xml" || bug "the domain has lost its definition"
     fine "it has kept its definition"
 elif [ "$1" = source ]; then

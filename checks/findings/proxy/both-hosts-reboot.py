@@ -31,7 +31,7 @@ def test() -> list[str]:
     a.power_off()
     settings.write_text(without_relay)
     wait(lambda: b.phase() == "failed", 60, "b to give up")
-    wait(Path(f"{b.dir}/var/lib/libvirt/decant-unused-arrivals").exists, 30)
+    wait(Path(f"{b.dir}/var/lib/libvirt/decant/ledger/outcomes").exists, 30)
     b.power_off()
     b.boot(proxy=False)
     a.boot(proxy=False)

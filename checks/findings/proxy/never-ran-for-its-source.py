@@ -32,7 +32,7 @@ def abort_a_move(a: Host, b: Host, vm: str) -> str:
     a.slow(None)
     caller.join()
     [move] = wait(lambda: [it["id"] for it in a.report()["migrations"] if it["vm"] == vm], 60, "a's report")
-    record = Path(f"{b.dir}/var/lib/libvirt/decant-unused-arrivals")
+    record = Path(f"{b.dir}/var/lib/libvirt/decant/ledger/outcomes")
     wait(lambda: record.exists() and move in record.read_text(), 60, "b's record")
     return move
 

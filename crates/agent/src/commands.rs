@@ -1,6 +1,6 @@
 //! The API's commands. They block, but hold the host's lock only between their slow steps.
 //!
-//! Lock order: a VM's lock ([`VmLocks`]), then the host's.
+//! Lock order: a VM's lock, then the host's.
 
 mod disks;
 mod domains;
@@ -44,7 +44,6 @@ use crate::moving::{Moving, from_engine, internal};
 use crate::sampler::Sampler;
 use crate::steps::Steps;
 use crate::strangers::{self, Doubt, Strangers};
-use crate::vm_locks::VmLocks;
 
 /// How long a request waits for space on the tmpfs that is being freed.
 const FREEING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,10 +55,6 @@ pub struct Agent {
     former_moves: FormerMoves,
     waiting: set_up::Waiting,
     disks: disks::Pending,
-    /// What the last survey found, so that a report waits for no disk. Lock it after the host.
-    leftovers: Mutex<Vec<(MigrationId, String)>>,
-    /// See [`Report::never_ran`]. Each is with its source.
-    never_ran: Mutex<Vec<(MigrationId, String)>>,
     verdicts: Mutex<verdicts::Listed>,
     /// Lock it last.
     engines: Mutex<Engines>,
@@ -72,7 +67,8 @@ pub struct Agent {
     facts: Mutex<HostFacts>,
     /// Whether the last [`Libvirt::prime`](decant_domain::Libvirt::prime) succeeded.
     is_primed: AtomicBool,
-    vm_locks: VmLocks,
+    /// Commands on one VM are serialised, so a retry finds the first try done.
+    vm_locks: decant_threads::KeyedLock<String>,
     /// The VMs that are being booted. A boot may wait for storage or memory before it has an entry.
     booting: Mutex<BTreeMap<String, VmSpec>>,
     strangers: Strangers,
@@ -121,8 +117,6 @@ impl Agent {
             former_moves,
             waiting,
             disks: Default::default(),
-            leftovers: Default::default(),
-            never_ran: Default::default(),
             verdicts: Default::default(),
             engines,
             scanned_us: Default::default(),
@@ -217,7 +211,9 @@ impl Agent {
         if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {
             facts.definitions.get_or_insert_default().drain_blocker.get_or_insert(why);
         }
-        let verdicts::Listed { doubts, verdicts } = self.verdicts.lock().clone();
+        let listed = self.verdicts.lock().clone();
+        let untidy = listed.untidy(&host.inventory).map(|open| open.id).collect();
+        let verdicts::Listed { doubts, verdicts, never_ran, .. } = listed;
         Report {
             host: self.config.name.clone(),
             version: Some(env!("CARGO_PKG_VERSION").into()),
@@ -250,10 +246,10 @@ impl Agent {
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             scanned_us,
             migrations,
-            never_ran: self.never_ran.lock().iter().map(|(id, _)| *id).collect(),
+            never_ran,
             doubts,
             verdicts,
-            untidy: self.untidy(&host.inventory),
+            untidy,
             memory_stats: self.memory_stats.lock().clone(),
         }
     }

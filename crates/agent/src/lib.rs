@@ -30,7 +30,6 @@ mod sampler;
 mod shutdown;
 mod steps;
 mod strangers;
-mod vm_locks;
 
 use std::io;
 use std::net::SocketAddr;

@@ -56,9 +56,15 @@ pub fn recover(
             accounted_for.push(vm_dir.ram.clone());
         }
     }
+    for vm_dir in &vm_dirs {
+        decant_engine::guard::dismiss(&vm_dir.ram).map_err(unusable(&vm_dir.ram))?;
+    }
+    // Only now, since the guard of an earlier release writes to that release's files.
+    if libvirt.is_some() {
+        decant_domain::take_over_records();
+    }
     let mut entries = Vec::new();
     for (vm_dir, entry) in load_entries(vm_dirs)? {
-        decant_engine::guard::dismiss(&vm_dir.ram).map_err(unusable(&vm_dir.ram))?;
         match entry {
             Some(entry) if entry.kind == Kind::Libvirt && libvirt.is_none() => {
                 if !matches!(entry.state, CopyState::Running | CopyState::Failed(_)) {

@@ -3,16 +3,15 @@
 //! libvirt syncs no directory, so a power cut can undo any change to them. Each change here is on
 //! the disk when it returns, and may be repeated.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use decant_libvirt::{Connection, Domain};
-use rustix::fs::getxattr;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::durable::{self, PRIVATE, entries, unless_missing};
 use crate::start_blocker;
 use decant_vmm::Error;
 
@@ -52,27 +51,13 @@ pub fn digest(
     Ok(connection.definition(domain)?.map(|xml| xxh3_64(xml.as_bytes())))
 }
 
-/// Whether `stamp` is of a definition that release 0.1 wrote before the guest ran, and marked as its own.
-pub fn is_marked_as_arrived(domain: &Domain, stamp: Stamp) -> bool {
-    let mut note = [0; 128];
-    let length = getxattr(xml_file(DEFINITION_DIR, domain), "user.decant.arrived", &mut note);
-    length.is_ok_and(|length| serde_json::from_slice(&note[..length]).ok() == Some(stamp))
-}
-
 /// Writes a definition that libvirtd will not know of until it restarts, unless the domain has one.
 /// Only libvirtd may make the directory: SELinux would label ours so that libvirtd could not write there.
 pub(crate) fn create_file(domain: &Domain, xml: &str) -> io::Result<()> {
-    let path = xml_file(DEFINITION_DIR, domain);
-    let draft = Path::new(DEFINITION_DIR).join(format!("{}.decant", domain.uuid));
-    // One that an agent left as it died may be linked already.
-    unless_missing(fs::remove_file(&draft))?;
-    let mut file = File::create_new(&draft)?;
-    file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
-    let linked = match fs::hard_link(&draft, path) {
+    match durable::create(&file_of(domain), xml.as_bytes(), PRIVATE) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-        linked => linked,
-    };
-    fs::remove_file(draft).and(linked)
+        created => created,
+    }
 }
 
 /// A definition with no devices, and with these elements as its `notes`. Its kernel is no file, so it
@@ -345,7 +330,8 @@ pub(crate) fn give_checkpoints(
             }
             Err(error) => {
                 let path = format!("{kept}-{index:04}.xml");
-                keep(path.as_ref(), checkpoint).map_err(|it| failed(&it))?;
+                durable::replace(path.as_ref(), checkpoint.as_bytes(), PRIVATE)
+                    .map_err(|it| failed(&it))?;
                 refusal.get_or_insert(format!(
                     "the destination has refused a checkpoint ({error}); mend that, and run \
                      `virsh checkpoint-create --redefine` there with each of {kept}-*.xml"
@@ -386,22 +372,17 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
 /// Keeps a definition that libvirt has refused, for an operator to mend. Says where.
 pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
     let path = xml_file(REFUSED_DIR, domain);
-    keep(&path, xml).map(|()| path)
-}
-
-fn keep(path: &Path, xml: &str) -> io::Result<()> {
-    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
-    // A definition may hold passwords.
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    file.write_all(xml.as_bytes()).and_then(|()| file.sync_all())?;
-    path.ancestors().skip(1).take(3).try_for_each(|it| File::open(it)?.sync_all())
+    durable::replace(&path, xml.as_bytes(), PRIVATE).map(|()| path)
 }
 
 /// Counts the definitions that libvirt has refused, of domains that still have none here.
 pub fn count_refused() -> usize {
-    let files = fs::read_dir(REFUSED_DIR).into_iter().flatten().flatten();
-    files.filter(|it| !Path::new(DEFINITION_DIR).join(it.file_name()).exists()).count()
+    let is_defined = |file: &PathBuf| {
+        Path::new(DEFINITION_DIR).join(file.file_name().unwrap_or_default()).exists()
+    };
+    entries(REFUSED_DIR)
+        .filter(|file| file.extension() == Some("xml".as_ref()) && !is_defined(file))
+        .count()
 }
 
 /// Forgets a refused definition, since the domain has been given one.
@@ -416,15 +397,7 @@ pub fn sync() -> Result<(), Error> {
 }
 
 fn sync_directory(path: &str) -> io::Result<()> {
-    unless_missing(File::open(path).and_then(|directory| directory.sync_all()))
-}
-
-/// No file has a name that is too long.
-fn unless_missing(outcome: io::Result<()>) -> io::Result<()> {
-    use io::ErrorKind::{InvalidFilename, NotFound};
-    outcome.or_else(
-        |it| if matches!(it.kind(), NotFound | InvalidFilename) { Ok(()) } else { Err(it) },
-    )
+    unless_missing(durable::sync(path))
 }
 
 fn xml_file(directory: &str, domain: &Domain) -> PathBuf {

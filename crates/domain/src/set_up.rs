@@ -19,10 +19,10 @@ use decant_vmm::{Error, Process};
 use crate::carrier::layout::Layout;
 use crate::carrier::qemu;
 use crate::inventory::open_images::has_hung_image;
+use crate::ledger::Place;
 use crate::offer::HANGS;
 use crate::plan::examination::{Examined, Examiner};
 use crate::plan::{Definition, Purpose, Wishes};
-use crate::recovery::left_behind::Original;
 use crate::storage::error::DiskError;
 use crate::survey::has_long_job;
 use crate::{LIBRARIES, Libvirt, check_no_mapped_file, find_qemu, read_status, veto};
@@ -69,7 +69,9 @@ pub(crate) struct Findings {
     /// Set for the engine.
     pub layout: Option<Layout>,
     /// The files that the move would leave behind.
-    pub originals: Vec<Original>,
+    pub originals: Vec<Place>,
+    /// Whether the proxy's caller has chosen the copies, and so sees to those files.
+    pub is_callers: bool,
 }
 
 impl<'a> Request<'a> {
@@ -170,6 +172,7 @@ impl<'a> Request<'a> {
         };
 
         let (wishes, ask) = self.wishes(&sent);
+        let is_callers = wishes.copies.is_some();
         let examined = libvirt.examine((connection, domain), (wishes, self.carrier), purpose, ask);
         let Examined { marks, images, is_flattened, originals } =
             examined.map_err(|why| failed(DiskError::from(why)))?;
@@ -203,7 +206,7 @@ impl<'a> Request<'a> {
         };
         let offer = self.as_ordered(Offer { xml: sent, ..own.clone() }).map_err(failed)?;
         let description = Description { offer, images, marks };
-        Ok(Findings { description, own, mirrored, layout, originals })
+        Ok(Findings { description, own, mirrored, layout, originals, is_callers })
     }
 
     /// `sent` is what Begin has made of a caller's XML.

@@ -7,18 +7,24 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decant_libvirt::{Connection, Domain, Error, Uuid};
-use serde::de::DeserializeOwned;
+use decant_libvirt::{Connection, Domain, Error};
 
-use crate::storage::files::own_files::sync_directory;
+use crate::durable::{self, entries, unless_missing};
 
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 
-/// A link in a blocker, whose target is a [`Doubt`](crate::doubt::Doubt), so that it is made whole or not at all.
-const NOTE: &str = "decant-move-in-doubt";
-
 pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
-    Path::new(MANAGED_SAVE_DIR).join(format!("{}.save", domain.name))
+    path_of(&domain.name)
+}
+
+pub(crate) fn is_up(domain: &Domain) -> bool {
+    managed_save_of(domain).is_dir()
+}
+
+/// The name of each domain whose blocker is up.
+pub(crate) fn names() -> Vec<String> {
+    let name = |path: PathBuf| Some(path.file_name()?.to_str()?.strip_suffix(".save")?.to_owned());
+    entries(MANAGED_SAVE_DIR).filter(|path| path.is_dir()).filter_map(name).collect()
 }
 
 /// Raises the blocker, unless it is up. It is not synced.
@@ -36,17 +42,12 @@ pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
 
 /// As [`raise`], for a blocker that must outlast a power cut.
 pub(crate) fn raise_synced(domain: &Domain) -> io::Result<()> {
-    let path = managed_save_of(domain);
-    if path.is_dir() {
-        Ok(())
-    } else {
-        raise(domain).and_then(|()| fs::File::open(MANAGED_SAVE_DIR)?.sync_all())
-    }
+    if is_up(domain) { Ok(()) } else { raise(domain).and_then(|()| sync()) }
 }
 
-/// Says whether the blocker has come down. It stays up while it has the note of a [doubt](crate::doubt).
-pub(crate) fn lower(domain: &Domain) -> bool {
-    fs::remove_dir(managed_save_of(domain)).is_ok()
+/// Says whether the blocker was up. It is not synced.
+pub(crate) fn lower(name: &str) -> bool {
+    fs::remove_dir(path_of(name)).is_ok()
 }
 
 /// Call it once a blocker is down. A libvirtd that has started meanwhile still takes it for an image.
@@ -63,66 +64,16 @@ pub(crate) fn clear_flag(connection: &mut Connection, domain: &Domain) {
 
 /// Removes the domain's definition, which libvirt refuses while the blocker is up.
 pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    forget_note(domain);
-    let was_up = lower(domain);
+    let was_up = lower(&domain.name);
     clear_flag(connection, domain);
     connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))
 }
 
-/// Lowers each blocker unless it `is_needed`, or its domain's QEMU is paused or leaving.
-/// With none up, it asks nothing of libvirt.
-pub(crate) fn lower_all(
-    libvirt: &crate::Libvirt,
-    is_needed: impl Fn(&Domain) -> bool,
-) -> io::Result<()> {
-    let is_needed = |domain: &Domain| {
-        let is_held = |it: String| {
-            it.contains("<domstatus state='paused'") || it.contains(" async='migration out'")
-        };
-        is_needed(domain) || crate::read_status(domain).is_ok_and(is_held)
-    };
-    let images = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten().map(|it| it.path());
-    for path in images.filter(|it| it.extension() == Some("save".as_ref()) && it.is_dir()) {
-        let mut connection = libvirt.connect().map_err(io::Error::other)?;
-        let domains = connection.all_domains().map_err(io::Error::other)?;
-        let domain = domains.iter().find(|it| managed_save_of(it) == path);
-        if !domain.is_some_and(is_needed) && fs::remove_dir(path).is_ok() {
-            domain.inspect(|it| clear_flag(&mut connection, it));
-        }
-    }
-    Ok(())
+/// Makes the blockers outlast a power cut as they are now, up or down.
+pub(crate) fn sync() -> io::Result<()> {
+    unless_missing(durable::sync(MANAGED_SAVE_DIR))
 }
 
-/// The notes of all blockers.
-pub(crate) fn notes<T: DeserializeOwned>() -> impl Iterator<Item = T> {
-    let blockers = fs::read_dir(MANAGED_SAVE_DIR).into_iter().flatten().flatten();
-    let targets = blockers.filter_map(|blocker| fs::read_link(blocker.path().join(NOTE)).ok());
-    targets.filter_map(|target| serde_json::from_str(target.to_str()?).ok())
-}
-
-/// Whether a move of the domain to this host waits for its verdict.
-pub(crate) fn has_note(uuid: Uuid) -> bool {
-    notes::<serde_json::Value>().any(|note| note["uuid"] == uuid.to_string())
-}
-
-/// Removes the note, so that the blocker can be lowered. It is not synced.
-pub(crate) fn forget_note(domain: &Domain) {
-    _ = fs::remove_file(note_of(domain));
-}
-
-/// Makes the blocker outlast a power cut as it is now, up or down.
-pub(crate) fn sync(domain: &Domain) -> io::Result<()> {
-    let sync_parent = |path: PathBuf| match sync_directory(&path) {
-        Err(error)
-            if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidFilename) =>
-        {
-            Ok(())
-        }
-        synced => synced,
-    };
-    [note_of(domain), managed_save_of(domain)].into_iter().try_for_each(sync_parent)
-}
-
-pub(crate) fn note_of(domain: &Domain) -> PathBuf {
-    managed_save_of(domain).join(NOTE)
+fn path_of(name: &str) -> PathBuf {
+    Path::new(MANAGED_SAVE_DIR).join(format!("{name}.save"))
 }

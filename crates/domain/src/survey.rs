@@ -154,9 +154,6 @@ impl Survey {
     pub fn clear_up(&mut self, is_moving: impl Fn(&str) -> bool) {
         KeptOwners::check_all();
         definition_probe::remove_leftover(&mut self.connection);
-        if let Err(error) = crate::destination::fleeting::clear_up(&mut self.connection) {
-            tracing::warn!(%error, "cannot clear up an arrived domain's definition");
-        }
         OwnersBeforePrepare::settle_all(&mut self.connection, &is_moving);
         crate::workarounds::tpm_placeholder::finish_all(&mut self.connection, is_moving);
     }

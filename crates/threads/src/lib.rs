@@ -8,11 +8,15 @@
 //! | comes from a caller that can try again, and must get through in the end | a [`Standby`] |
 //! | must be done, and can wait | a [`Queue`], such as [`BACKGROUND`] |
 
+mod keyed_lock;
+
 use std::io;
 use std::sync::LazyLock;
 use std::thread::{Builder, JoinHandle, Scope, ScopedJoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
+
+pub use self::keyed_lock::{KeyGuard, KeyedLock};
 
 type Work = Box<dyn FnOnce() + Send>;
 

@@ -5,9 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDomain};
-use decant_api::{Migration, MigrationId, Problem, ProblemKind, VmSpec};
-use decant_domain::doubt::Doubt;
-use decant_domain::{Arrival, Chooser, Libvirt, Mover, Survey, definition, suspended, unfinished};
+use decant_api::{Migration, Problem, ProblemKind, VmSpec};
+use decant_domain::{Arrival, Chooser, Libvirt, Mover, Survey, definition, suspended};
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
 
@@ -15,7 +14,7 @@ use super::Agent;
 use super::obstacle::{CannotCarry, StartError};
 use crate::config::Config;
 use crate::discovery::{Baseline, Unsettled};
-use crate::domains::{DomainMove, Engines, handle_of, leftover};
+use crate::domains::{DomainMove, Engines, handle_of};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::moving::{from_engine, internal};
 
@@ -49,24 +48,18 @@ impl Agent {
             }
             agent.host.lock().set_knows_domains(outcome.is_ok());
             if outcome.is_ok() {
-                agent.settle_arrivals();
                 agent.resume_autostarts();
             }
-            // While libvirtd is away, nothing could be done about them.
-            let mut leftovers = if outcome.is_ok() { leftover::list() } else { Vec::new() };
-            leftovers.retain(|(_, name)| !is_in_hand(&agent.host.lock().inventory, name));
-            *agent.leftovers.lock() = leftovers;
-            *agent.never_ran.lock() = unfinished::list();
             let confinement = survey.as_mut().and_then(|it: &mut Survey| it.confinement().ok()?);
             agent.start_lock.refresh();
             Engines::refresh(&agent.engines, libvirt, confinement);
             if outcome.is_ok() {
-                agent.review_doubts(libvirt);
-                libvirt.tidy_disks();
+                libvirt.tidy_all(|name| is_in_hand(&agent.host.lock().inventory, name));
                 if let Err(error) = grants.sweep(libvirt, Instant::now()) {
                     tracing::warn!(%error, "cannot remove the grants that other hosts have left");
                 }
             }
+            agent.list_verdicts();
             drop(agent);
             if outcome.as_ref().err() != trouble.as_ref() {
                 trouble = outcome.as_ref().err().cloned();
@@ -137,23 +130,6 @@ impl Agent {
         }
     }
 
-    fn settle_arrivals(&self) {
-        let is_seen_to = |name: &str| {
-            let inventory = &self.host.lock().inventory;
-            let runs = inventory.entries.get(name).is_some_and(|it| it.state == CopyState::Running);
-            (!is_in_hand(inventory, name)).then_some(runs)
-        };
-        if let Err(error) = leftover::settle_arrivals(is_seen_to) {
-            tracing::warn!(%error, "cannot record a definition that a failed move has left");
-        }
-    }
-
-    /// See [`decant_api::agent::Report::untidy`].
-    pub(super) fn untidy(&self, inventory: &Inventory) -> Vec<MigrationId> {
-        let leftovers = self.leftovers.lock();
-        leftovers.iter().filter(|(_, name)| !is_in_hand(inventory, name)).map(|it| it.0).collect()
-    }
-
     /// Fails unless the host reports each of its domains, which a boot in mid-patch may have started, and
     /// moves none or was drained before. libvirt lists one that is starting before it asks the hook.
     pub fn refuse_starts(&self) -> Result<(), Problem> {
@@ -191,17 +167,16 @@ impl Agent {
         placer: Placer,
     ) -> Result<Migration, StartError> {
         let IncomingDomain { attempt, offer, images } = incoming;
-        let VmSpec { name, memory_mib, .. } = &attempt.vm;
+        let name = &attempt.vm.name;
         let _vm_lock = self.vm_locks.lock(name);
         if let Some(migration) = self.check_incoming(attempt)? {
             return Ok(migration);
         }
         let (libvirt, domain) = (self.libvirt()?, handle_of(&attempt.vm)?);
         // Another host offers the guest, which is the verdict on any earlier move to this one.
-        self.settle_doubt(|doubt| doubt.uuid == domain.uuid.to_string(), true)?;
+        self.settle_doubt(|doubt| doubt.domain.uuid == domain.uuid, true)?;
         let disks = self.take_disks(attempt, images, chooser)?;
         let source = if let Placer::Caller { source } = placer { Some(source) } else { None };
-        let doubt = Doubt::of(&domain, incoming, &disks, source).map_err(internal)?;
         let size_mib = match offer.stream {
             // libvirt allocates that RAM as the domain's XML says.
             Some(_) => None,
@@ -211,11 +186,10 @@ impl Agent {
             }
         };
         self.receive_domain(attempt, placer, size_mib, |file| {
-            if let Err(error) = unfinished::note(&domain, incoming, &disks) {
-                tracing::warn!(vm = name, %error, "a power cut would leave its move in doubt");
-            }
             let arrival =
-                Arrival::prepare(libvirt, (&domain, *memory_mib), offer, (disks, &doubt), file);
+                Arrival::prepare(libvirt, (attempt, source), (&domain, offer), disks, file);
+            // An earlier try under this ID may be listed as one whose guest never ran.
+            self.list_verdicts();
             if let Err(refusal @ decant_vmm::Error::Untested(_)) = &arrival {
                 self.engines.lock().note_refusal(name, refusal);
             }
@@ -281,14 +255,6 @@ impl Agent {
         is_source: bool,
     ) -> Migration {
         self.follow(name, DomainMove::follow(moving, mover, is_source, self.changes.clone()))
-    }
-
-    /// Sees to the definition that a move left behind when its QEMU ended here, if it left one.
-    pub fn tidy(&self, id: MigrationId, is_elsewhere: bool) -> Result<(), Problem> {
-        if self.settle_doubt(|doubt| doubt.id == id, is_elsewhere)? {
-            return Ok(());
-        }
-        self.libvirt().map(|libvirt| leftover::tidy(libvirt.clone(), id, is_elsewhere))
     }
 
     /// As `virsh destroy`.

@@ -4,7 +4,6 @@ mod arrival;
 mod departure;
 mod doubt;
 mod source_probe;
-mod unused_arrivals;
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -20,7 +19,6 @@ use decant_trust::Identity;
 
 pub use self::doubt::Answer;
 use super::Agent;
-use crate::domains::leftover;
 use crate::grant::Virsh;
 use crate::inventory::{CopyState, Entry, RequestError};
 use crate::moving::from_engine;
@@ -38,12 +36,6 @@ impl Agent {
     /// What became of a move on this host. Only its other host is told.
     pub fn arrival(&self, id: MigrationId, caller: &Caller) -> Arrival {
         let is_caller = |host: &str| caller.is_host(host);
-        let is_its_own = |(unused, source): &(_, String)| *unused == id && is_caller(source);
-        if unused_arrivals::read().iter().any(is_its_own)
-            || self.never_ran.lock().iter().any(is_its_own)
-        {
-            return Arrival::NeverRan;
-        }
         if let Some(verdict) = self.verdict_for(id, is_caller) {
             return verdict;
         }
@@ -60,45 +52,14 @@ impl Agent {
         }
     }
 
-    /// Does for [leftovers](leftover) what a controller would, for as long as the agent exists.
+    /// Asks about unsettled moves as a controller would, for as long as the agent exists.
     pub fn keep_tidying(this: &Weak<Self>, peers: &Peers) {
-        let (mut unknown, mut noted) = (BTreeSet::new(), BTreeSet::new());
-        while let Some(agent) = this.upgrade() {
-            let Ok(libvirt) = agent.libvirt().cloned() else { return };
-            let untidy = agent.untidy(&agent.host.lock().inventory);
-            let unused = agent.unused_arrivals();
-            agent.ask_for_verdicts(peers);
+        let mut unknown = BTreeSet::new();
+        while let Some(agent) = this.upgrade().filter(|agent| agent.libvirt().is_ok()) {
+            agent.ask_other_hosts(peers, &mut unknown);
             drop(agent);
-            unused.difference(&noted).cloned().for_each(unused_arrivals::note);
-            noted = unused;
-            unknown.retain(|id| untidy.contains(id));
-            for id in untidy {
-                let Some(it) = leftover::asked(id).filter(|_| !unknown.contains(&id)) else {
-                    continue;
-                };
-                match peers.arrival(&it.destination, &it.host, id) {
-                    Ok(Arrival::Completed) => leftover::tidy(libvirt.clone(), id, true),
-                    Ok(Arrival::NeverRan) => leftover::tidy(libvirt.clone(), id, false),
-                    Ok(Arrival::Unknown | Arrival::Ceded) => _ = unknown.insert(id),
-                    Ok(Arrival::Pending) | Err(_) => {}
-                }
-            }
             std::thread::sleep(TIDY_INTERVAL);
         }
-    }
-
-    /// The moves to this host whose guests never ran here, each with its source.
-    fn unused_arrivals(&self) -> BTreeSet<(MigrationId, String)> {
-        let is_unused = |it: &Migration| {
-            it.destination == self.config.name
-                && it.failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Stayed)
-        };
-        self.moves()
-            .iter()
-            .map(|it| it.migration())
-            .filter(is_unused)
-            .map(|it| (it.id, it.source))
-            .collect()
     }
 
     /// How this host reaches the destinations of its proxy's callers.
@@ -152,7 +113,7 @@ impl Agent {
         let entry = self.fresh_host().inventory.entries.get(name).cloned();
         // On the move's destination, the operator says what was done with the source's copy.
         if entry.as_ref().is_none_or(Entry::has_failed)
-            && self.settle_doubt(|doubt| doubt.name == name, resume)?
+            && self.settle_doubt(|doubt| doubt.domain.name == name, resume)?
         {
             return Ok(());
         }

@@ -17,8 +17,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, Offered, Outgoing};
 use decant_api::{Migration, MigrationId, Problem, ProblemKind, VmSpec, prepare_timeout};
-use decant_domain::definition::Stamp;
-use decant_domain::{Departure, Description, End, Mover, Orderer, Request};
+use decant_domain::{Asked, Departure, Description, End, Mover, Orderer, Request};
 use decant_engine::Guest;
 use decant_http::CallerConnection;
 use decant_libvirt::Domain;
@@ -26,7 +25,7 @@ use parking_lot::Mutex;
 
 use super::Agent;
 use super::obstacle::StartError;
-use crate::domains::{handle_of, leftover};
+use crate::domains::handle_of;
 use crate::inventory::CopyState;
 use crate::moving::{from_engine, internal};
 
@@ -43,8 +42,6 @@ pub(super) struct SetUp {
     domain: Domain,
     /// `None` once the engine has it.
     departure: Option<Arc<Departure>>,
-    /// Of the definition, from before it was read.
-    stamp: Stamp,
     /// The stand-in for the copy's RAM file.
     file: PathBuf,
 }
@@ -89,11 +86,10 @@ impl Agent {
             Self::admit_outgoing(&host, attempt)?;
             host.vm_dir(&attempt.vm.name).expect("an entry has a directory").ram.clone()
         };
-        let stamp = Stamp::of(request.domain).map_err(internal)?;
         let (departure, description) =
             Departure::open(self.libvirt()?, request, &file).map_err(StartError::of_carrier)?;
         let (domain, departure) = (request.domain.clone(), Some(departure));
-        Ok(SetUp { description, domain, departure, stamp, file })
+        Ok(SetUp { description, domain, departure, file })
     }
 
     /// Starts a move to which the destination has consented. `asked` is set for the proxy's caller.
@@ -101,14 +97,12 @@ impl Agent {
         &self,
         mut set_up: SetUp,
         outgoing: Outgoing,
-        asked: Option<leftover::Asked>,
+        asked: Option<Asked>,
     ) -> Result<Migration, Problem> {
         let departure = set_up.departure.clone().expect("only this takes it");
         let (attempt, is_callers) = (&outgoing.attempt, asked.is_some());
         departure.check_set_up().map_err(|error| Problem::new(ProblemKind::Conflict, error))?;
-        let definition = (set_up.stamp, departure.autostart());
-        leftover::save(attempt.id, &set_up.domain, definition, asked).map_err(internal)?;
-        leftover::follow_stamp(attempt.id, &departure, set_up.stamp);
+        departure.enter(attempt.id, asked).map_err(internal)?;
 
         let name = &set_up.domain.name;
         let mut host = self.fresh_host();

@@ -9,7 +9,6 @@ use decant_domain::{End, Mover};
 use decant_engine::{LocalState, Move};
 use tokio::sync::watch;
 
-use super::leftover;
 use crate::moving::Moving;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -40,9 +39,6 @@ impl DomainMove {
                         .wait(&followed.engine.migration().vm, || false);
                 }
                 Self::conclude(&*followed.mover, end);
-                if is_source && end != End::Dead {
-                    leftover::forget_move(followed.id());
-                }
             }
             followed.is_concluded.store(true, Ordering::Release);
             changes.send_replace(());

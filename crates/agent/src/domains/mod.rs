@@ -7,7 +7,6 @@
 mod domain_move;
 mod engines;
 pub mod former_moves;
-pub mod leftover;
 pub mod passed_on;
 mod shut_down;
 mod start_lock;

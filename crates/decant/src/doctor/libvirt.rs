@@ -6,6 +6,7 @@ use std::path::Path;
 
 use decant_api::MigrationEngine;
 use decant_domain::{Activity, Confinement, Found, Libvirt, SetAside, Survey, set_aside_files};
+use decant_domain::{Role, Unsettled, find_qemu};
 
 use super::{Finding, Outcome, failed, ok, warning};
 use crate::{show, units};
@@ -91,12 +92,16 @@ fn proxy(socket: &Path) -> Outcome {
 }
 
 fn moves_in_doubt() -> impl Iterator<Item = Outcome> {
-    decant_domain::doubt::all().into_iter().filter(|doubt| !doubt.has_qemu()).map(|doubt| {
-        warning(format!(
-            "`{0}` cannot start here until this host knows what became of its copy on `{1}`; see \
-             `decant vm resolve --help`",
-            doubt.name, doubt.source
-        ))
+    decant_domain::unsettled().into_iter().filter_map(|Unsettled { domain, role, .. }| {
+        let Role::Destination { source, .. } = role else { return None };
+        // A move that is under way has one.
+        find_qemu(&domain).ok().flatten().is_none().then(|| {
+            warning(format!(
+                "`{}` cannot start here until this host knows what became of its copy on `{source}`; see \
+                 `decant vm resolve --help`",
+                domain.name
+            ))
+        })
     })
 }
 

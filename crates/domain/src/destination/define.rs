@@ -12,12 +12,14 @@ use decant_libvirt::{Connection, DomainXml};
 use decant_vmm::Error;
 use parking_lot::Mutex;
 
-use super::fleeting::{self, Claim};
+use super::fleeting;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
+use crate::ledger::{self, Entry};
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
-use crate::recovery::unwritten_variables;
+use crate::recovery::claim::Claim;
+use crate::start_blocker;
 use crate::storage::files::own_files::OwnFiles;
 use crate::workarounds::definition_probe;
 
@@ -30,7 +32,7 @@ pub(super) struct Definer {
 
 impl Definer {
     pub fn new(copy: Arc<DomainCopy>, belongings: Belongings) -> Self {
-        Self { claim: Some(Claim::new(&copy.domain)).into(), copy, belongings }
+        Self { claim: Some(Claim::new(copy.domain.uuid)).into(), copy, belongings }
     }
 
     /// Makes way for the definition that Finish is to write, and gives that, if the domain has one.
@@ -43,8 +45,11 @@ impl Definer {
             })?;
         } else {
             replaced_definition = self.set_aside_any_other(connection)?;
-            if let Some(proven) = self.copy.record().proven {
-                unwritten_variables::note(&self.copy.domain, &proven.state).map_err(failed)?;
+            // A fleeting definition goes if the move ends before the variables are written. This one stays.
+            let variables = self.copy.record().proven.unwrap_or_default().state.variables;
+            if !variables.is_empty() {
+                ledger::append(&self.copy.domain, Entry::Unwritten(variables)).map_err(failed)?;
+                start_blocker::raise_synced(&self.copy.domain).map_err(failed)?;
             }
         }
         self.copy.change(|record| Record { is_defined: true, replaced_definition, ..record })?;
@@ -62,7 +67,8 @@ impl Definer {
         let Some(offered) = &self.belongings.definition else { return Ok(None) };
         // A guest that has ended here unresumed must not start on other variables than its own.
         let state = record.proven.map(|it| it.state).unwrap_or_default();
-        let lacks_variables = !self.copy.is_alive() && state.lacks_variables().map_err(failed)?;
+        let lacks_variables = !self.copy.is_alive()
+            && crate::guest_state::lacks_variables(&state.variables).map_err(failed)?;
         if lacks_variables && record.side == (Side::Destination { may_have_run: false }) {
             return self.withdraw(connection).map(|()| None);
         }

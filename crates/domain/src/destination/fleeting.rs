@@ -13,6 +13,8 @@ use decant_libvirt::{Connection, Domain, Uuid};
 use parking_lot::Mutex;
 
 use crate::definition::{self, DEFINITION_DIR, draft_of, file_of};
+use crate::durable::{entries, unless_missing};
+use crate::recovery::claim::is_claimed;
 use crate::start_blocker;
 
 /// Has a directory for each domain, so that nothing can be written through a link from before a reboot.
@@ -20,36 +22,9 @@ const DIRECTORY: &str = "/run/libvirt/decant-definitions";
 /// Ends the name of the file that keeps room for the definition on the disk.
 const ROOM: &str = "decant-room";
 
-/// The domains of this agent's [`Claim`]s.
-static CLAIMED: Mutex<Vec<Uuid>> = Mutex::new(Vec::new());
-
 /// Held while a definition is put on the disk. If its guest is destroyed just then, the move's end does so
 /// too, and the slower of the two would find its files gone.
 static SAVING: Mutex<()> = Mutex::new(());
-
-/// Keeps [`clear_up`] from a domain that a move will see to.
-pub(super) struct Claim(Uuid);
-
-impl Claim {
-    pub fn new(domain: &Domain) -> Self {
-        CLAIMED.lock().push(domain.uuid);
-        Self(domain.uuid)
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        let mut claimed = CLAIMED.lock();
-        if let Some(index) = claimed.iter().position(|it| *it == self.0) {
-            claimed.swap_remove(index);
-        }
-    }
-}
-
-/// Whether a move is bringing the domain here.
-pub(crate) fn is_claimed(domain: &Domain) -> bool {
-    CLAIMED.lock().contains(&domain.uuid)
-}
 
 /// Makes the next definition that libvirt writes for the domain a fleeting one. It fails if the disk has
 /// no room for the lasting one, of which `xml` is the source's text.
@@ -70,16 +45,16 @@ pub(super) fn expect_no_more(domain: &Domain) {
 }
 
 /// Whether the domain's definition is a fleeting one.
-pub(super) fn is_fleeting(domain: &Domain) -> bool {
+pub(crate) fn is_fleeting(domain: &Domain) -> bool {
     is_link(&file_of(domain))
 }
 
 /// Puts a fleeting definition on the disk, and leaves any other as it is.
-pub(super) fn make_lasting(domain: &Domain) -> io::Result<()> {
+pub(crate) fn make_lasting(domain: &Domain) -> io::Result<()> {
     let _saving = SAVING.lock();
     if is_fleeting(domain) {
-        // The definition must not outlast its blocker, nor the blocker its verdict.
-        start_blocker::sync(domain)?;
+        // The definition must not outlast its blocker.
+        start_blocker::sync()?;
         let (text, mut room) = (fs::read(file_of(domain))?, open_room(domain)?);
         room.write_all(&text)?;
         room.set_len(text.len() as u64).and_then(|()| room.sync_all())?;
@@ -98,10 +73,9 @@ pub(crate) fn is_expected(domain: &Domain) -> bool {
 }
 
 /// Removes the domain's definition, fleeting or not.
-pub(super) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
+pub(crate) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
     if connection.is_persistent(domain).map_err(io::Error::other)? {
-        start_blocker::forget_note(domain);
-        start_blocker::lower(domain);
+        start_blocker::lower(&domain.name);
         start_blocker::clear_flag(connection, domain);
         connection.undefine_with_snapshots(domain).map_err(io::Error::other)?;
         definition::sync().map_err(io::Error::other)?;
@@ -111,40 +85,34 @@ pub(super) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Resu
     forget(domain)
 }
 
-/// Clears up after a power cut, and after a move whose record is lost. Only a domain that runs keeps its
-/// fleeting definition.
-pub(crate) fn clear_up(connection: &mut Connection) -> io::Result<()> {
-    let list = |directory| fs::read_dir(directory).into_iter().flatten().flatten();
-    let uuid_in = |path: &Path| path.file_stem()?.to_str()?.parse::<Uuid>().ok();
-    for uuid in list(DIRECTORY).filter_map(|it| uuid_in(&it.path())) {
-        let claimed = CLAIMED.lock();
-        if claimed.contains(&uuid) {
-            continue;
-        }
-        let domains = connection.all_domains().map_err(io::Error::other)?;
-        match domains.iter().find(|it| it.uuid == uuid) {
-            Some(it) if connection.is_active(it).map_err(io::Error::other)? => make_lasting(it)?,
-            Some(it) if is_fleeting(it) => withdraw(connection, it)?,
-            Some(it) => forget(it)?,
-            None => _ = fs::remove_dir_all(directory_of(uuid)),
-        }
-    }
-    for entry in list(DEFINITION_DIR) {
-        let path = entry.path();
+/// The domains that are [expected](is_expected).
+pub(crate) fn expected() -> impl Iterator<Item = Uuid> {
+    entries(DIRECTORY).filter_map(|path| uuid_in(&path))
+}
+
+/// For a domain that libvirt does not know. [`remove_remains`] does the rest.
+pub(crate) fn forget_unknown(uuid: Uuid) -> io::Result<()> {
+    unless_missing(fs::remove_dir_all(directory_of(uuid)))
+}
+
+/// Removes the links that a power cut has left dangling, and the room that was kept for their definitions.
+pub(crate) fn remove_remains() {
+    for path in entries(DEFINITION_DIR) {
         let owner = match path.extension() == Some(ROOM.as_ref()) {
             true => uuid_in(&path),
-            false if entry.file_type()?.is_symlink() && is_link(&path) => {
-                path.read_link().ok().and_then(|it| uuid_in(it.parent()?))
+            false if is_link(&path) && !path.exists() => {
+                path.read_link().ok().and_then(|target| uuid_in(target.parent()?))
             }
             false => None,
         };
-        if owner.is_some_and(|it| !CLAIMED.lock().contains(&it) && !directory_of(it).exists())
-            && (path.extension() == Some(ROOM.as_ref()) || !path.exists())
-        {
+        if owner.is_some_and(|uuid| !is_claimed(uuid) && !directory_of(uuid).exists()) {
             _ = fs::remove_file(path);
         }
     }
-    Ok(())
+}
+
+fn uuid_in(path: &Path) -> Option<Uuid> {
+    path.file_stem()?.to_str()?.parse().ok()
 }
 
 fn forget(domain: &Domain) -> io::Result<()> {

@@ -1,10 +1,11 @@
 //! Starts the QEMU that waits for a domain. A failure here comes before the precopy, and leaves nothing.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use decant_api::agent::Offer;
+use decant_api::agent::{Attempt, Offer};
 use decant_api::prepare_timeout;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
 use decant_vmm::{Error, Invitation, Process, Region, Service};
@@ -17,9 +18,9 @@ use crate::carrier::preload::RamFiles;
 use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
-use crate::doubt::Doubt;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
+use crate::recovery::notes::Entered;
 use crate::storage::arriving::ArrivingDisks;
 use crate::storage::files::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::storage::mirror::exports;
@@ -41,20 +42,22 @@ impl Drop for Prepared<'_> {
         if let Some(job) = &mut self.job {
             // A cancelled Finish always fails.
             _ = job.finish(self.domain, flags::LIVE, true);
-            self.proven.iter().for_each(|it| it.conclude(self.libvirt, false));
+            self.proven.iter().for_each(|it| it.conclude((self.libvirt, self.domain), false));
         }
     }
 }
 
 impl Arrival {
-    /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`.
+    /// Has libvirt start a QEMU that waits for the offered domain, which must be `domain`. The source is
+    /// asked for a verdict at `address`, if no controller has ordered the move.
     pub fn prepare(
         libvirt: &Libvirt,
-        (domain, memory_mib): (&Domain, u64),
-        offer: &Offer,
-        (mut disks, doubt): (ArrivingDisks, &Doubt),
+        (attempt, address): (&Attempt, Option<IpAddr>),
+        (domain, offer): (&Domain, &Offer),
+        mut disks: ArrivingDisks,
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
+        let memory_mib = attempt.vm.memory_mib;
         let Admitted { accepted, settings } =
             admit(libvirt, (domain, memory_mib), offer, &mut disks)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
@@ -63,6 +66,10 @@ impl Arrival {
         let xml = DomainXml::parse(&offered_xml).map_err(failed)?;
         let defined = offer.definition.as_deref().map(DomainXml::parse).transpose();
         let defined = defined.map_err(failed)?;
+        let copies_disks = !disks.local.copied.is_empty();
+        let entered = Entered::new(libvirt, (domain, &xml), (attempt, address), copies_disks);
+        let entered =
+            entered.map_err(|error| failed(format!("cannot record its move: {error}")))?;
 
         let mut job = libvirt.connect().map_err(failed)?;
         // Every domain is transient until it has run here, and libvirt deletes the TPM state of such a
@@ -159,7 +166,9 @@ impl Arrival {
         let belongings = Belongings { definition, checkpoints, prepared_xml: Some(live) };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;
-        doubt.raise().map_err(|error| failed(format!("cannot keep it from starting: {error}")))?;
+        entered
+            .block_starts(domain)
+            .map_err(|error| failed(format!("cannot keep it from starting: {error}")))?;
         OwnersBeforePrepare::forget(domain);
         *this.disks.lock() = Some(disks);
         *this.waiting.lock() =

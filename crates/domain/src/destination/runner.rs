@@ -19,10 +19,11 @@ use crate::carrier::flash;
 use crate::carrier::protection::Protection;
 use crate::definition::{self, Stamp};
 use crate::guest_events::arrival::before_resume;
+use crate::ledger;
 use crate::machine::destination::{Answer, Call, Facts, Goal, Outcome, Step, next};
 use crate::machine::{Ending, Entry, Evidence, Fault};
 use crate::record::{Record, Side};
-use crate::recovery::unwritten_variables;
+use crate::recovery::are_starts_blocked;
 use crate::storage::images::activation;
 use crate::survey::{has_long_job, is_incoming};
 use crate::workarounds::{interrupts, tpm_placeholder};
@@ -153,7 +154,7 @@ impl Arrival {
                     })
                 }
             },
-            are_starts_blocked: ending.is_some() && start_blocker::has_note(domain.uuid),
+            are_starts_blocked: ending.is_some() && are_starts_blocked(domain),
         }
     }
 }
@@ -265,8 +266,9 @@ impl Runner<'_> {
                 interrupts::repeat(self.connection()?, domain)?;
             }
             Call::AllowStarts => {
-                start_blocker::forget_note(domain);
-                start_blocker::lower(domain);
+                // Recovery makes that entry too, for a guest that runs.
+                _ = ledger::append(domain, ledger::Entry::Kept);
+                start_blocker::lower(&domain.name);
             }
             Call::Signal { is_gentle } => {
                 let why = arrival.why_given_back.get_or_init(|| self.why());
@@ -289,7 +291,10 @@ impl Runner<'_> {
                 arrival.waiting.lock().take();
             }
             Call::ConcludeDisks { keeps } => {
-                copy.record().proven.iter().for_each(|files| files.conclude(&copy.libvirt, keeps));
+                copy.record()
+                    .proven
+                    .iter()
+                    .for_each(|files| files.conclude((&copy.libvirt, domain), keeps));
                 let disks = arrival.disks.lock().take();
                 drop(disks);
             }
@@ -299,10 +304,7 @@ impl Runner<'_> {
                 self.give_checkpoints()?;
             }
             Call::Settle => self.settle()?,
-            Call::ForgetNotes => {
-                unwritten_variables::forget(domain.uuid);
-                start_blocker::forget_note(domain);
-            }
+            Call::ForgetNotes => _ = ledger::append(domain, ledger::Entry::Unused),
             Call::HandBack { runs } => self.hand_back(runs)?,
         }
         Ok(Answer::Done)
@@ -313,6 +315,7 @@ impl Runner<'_> {
         let domain = &copy.domain;
         let helper = std::thread::Builder::new().name("start-helper".into());
         self.helper = helper.spawn(Storage::spawn).ok();
+        ledger::append(domain, ledger::Entry::Finishing)?;
         copy.record().proven.iter().try_for_each(|files| files.before_finish())?;
         let Waiting { job, carrier, .. } = self.job();
         let (mut flags, cookie) = match carrier {
@@ -388,7 +391,7 @@ impl Runner<'_> {
         let end_job = || Protection::end(protection, copy);
         let refusal = definer.keep(self.connection()?, end_job)?;
         // A blocker that came back at a power cut would bar the domain's autostart.
-        _ = start_blocker::sync(&copy.domain);
+        _ = start_blocker::sync();
         end_job()?;
         if refusal.is_none() {
             copy.set_autostart(true)?;
@@ -406,10 +409,13 @@ impl Runner<'_> {
     fn hand_back(&mut self, runs: bool) -> Result<(), Trouble> {
         let Arrival { copy, definer, .. } = self.arrival;
         let (domain, connection) = (&copy.domain, self.connection()?);
-        unwritten_variables::settle(connection, domain)?;
-        start_blocker::lower(domain);
-        start_blocker::clear_flag(connection, domain);
         definer.release();
+        copy.libvirt.tidy(domain);
+        // Recovery leaves the blocker of a paused QEMU up, and a guest may arrive so.
+        if !ledger::read(domain.uuid)?.blocks_starts() {
+            start_blocker::lower(&domain.name);
+            start_blocker::clear_flag(connection, domain);
+        }
         if runs {
             // QEMU did that at the load, but the guest may have been resumed much later.
             copy.announce(connection);

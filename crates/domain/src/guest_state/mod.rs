@@ -8,11 +8,10 @@ pub(crate) mod state_copies;
 pub(crate) mod tpm;
 pub(crate) mod tpm_failure;
 
-use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use decant_libvirt::{Domain, DomainXml, XmlView};
+use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
 use rustix::fs::{FileType, OFlags};
@@ -23,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::state_copies::files_of;
 use self::tpm::is_known_as_shared;
 use crate::Libvirt;
+use crate::ledger::Fingerprint;
 use crate::storage::error::DiskError;
 use crate::storage::files::own_files::OwnFiles;
 
@@ -37,9 +37,6 @@ const SYNCED_LEVELS: usize = 4;
 
 /// Tells one writing of a file from the next: its inode, and when it was modified.
 type Version = (u64, u64);
-
-/// The same for a file that is written in place: when it was modified, and a hash of its contents.
-pub(crate) type Fingerprint = (u64, u64);
 
 impl Libvirt {
     /// The state that the `definition` has and the running domain lacks, as after `virsh create` of other
@@ -60,17 +57,6 @@ impl Libvirt {
         files.filter(|path| !carried.contains(path) && !is_yet_to_be_made(path)).collect()
     }
 
-    /// On a source: the files of the running domain's state that no other host will write.
-    pub(crate) fn own_state(
-        &self,
-        storage: &Storage,
-        domain: &Domain,
-    ) -> Result<Vec<PathBuf>, decant_libvirt::Error> {
-        let mut files = files_of(&DomainXml::parse(&self.connect()?.xml(domain, XmlView::Live)?)?);
-        files.retain(|it| !is_within(it, &self.directories) && !is_known_as_shared(storage, it));
-        Ok(files)
-    }
-
     /// On a destination, before Prepare: refuses a TPM's state that libvirt would destroy, and saves the
     /// state of an earlier stay, which may be newer than the guest's own.
     pub(crate) fn make_way_for_state(
@@ -81,7 +67,6 @@ impl Libvirt {
         let mut files = files_of(xml);
         let shared_tpm = self.check_tpm(domain, xml)?.then(|| xml.tpm_state()).flatten();
         files.retain(|it| Some(it) != shared_tpm.as_ref() && !is_within(it, &self.directories));
-        state_copies::note_arrival(self, domain.uuid, xml)?;
         files.iter().try_for_each(|path| {
             let saved = Storage::spawn().and_then(|storage| save_old_contents(&storage, path));
             Ok(saved.map_err(|it| format!("cannot save what `{}` holds: {it}", path.display()))?)
@@ -101,7 +86,7 @@ pub(crate) struct GuestState {
     unshared: Vec<PathBuf>,
     /// Of those, the files of the UEFI variables, as Prepare has left them.
     #[serde(default)]
-    variables: Vec<(PathBuf, Fingerprint)>,
+    pub variables: Vec<(PathBuf, Fingerprint)>,
     /// The same for [those that are not in flash](DomainXml::variable_store).
     #[serde(default)]
     store: Option<(PathBuf, Fingerprint)>,
@@ -129,19 +114,6 @@ impl GuestState {
             single_tpm: single.zip(old.flatten()),
             unshared,
             variables,
-        })
-    }
-
-    /// Whether the guest has UEFI variables that are not on the shared storage.
-    pub fn has_own_variables(&self) -> bool {
-        !self.variables.is_empty()
-    }
-
-    /// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the
-    /// guest's own as that first runs.
-    pub fn lacks_variables(&self) -> io::Result<bool> {
-        self.variables.iter().try_fold(false, |lacks, (path, old)| {
-            Ok(lacks || fingerprint(&Storage::spawn()?, path)? == Some(*old))
         })
     }
 
@@ -174,12 +146,20 @@ impl GuestState {
     /// Makes the files, and their names, outlast a power cut.
     pub fn sync(&self) -> Result<(), String> {
         let mut paths = self.unshared.iter().flat_map(|it| it.ancestors().take(SYNCED_LEVELS));
-        paths.try_for_each(|path| match File::open(path).and_then(|it| it.sync_all()) {
+        paths.try_for_each(|path| match crate::durable::sync(path) {
             // The second is of a file system that has nothing to sync, as `/dev` or a read-only root.
             Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::EINVAL)) => Ok(()),
             synced => synced.map_err(|error| format!("cannot sync {}: {error}", path.display())),
         })
     }
+}
+
+/// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the guest's own
+/// as that first runs.
+pub(crate) fn lacks_variables(variables: &[(PathBuf, Fingerprint)]) -> io::Result<bool> {
+    variables.iter().try_fold(false, |lacks, (path, old)| {
+        Ok(lacks || fingerprint(&Storage::spawn()?, path)? == Some(*old))
+    })
 }
 
 /// `None` if the file is missing or empty.

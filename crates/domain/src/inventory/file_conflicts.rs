@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use decant_libvirt::{Domain, DomainXml, Error, Uuid};
+use decant_libvirt::{Domain, DomainXml, Error};
 use parking_lot::Mutex;
 
 use super::real_paths::follow;
@@ -42,11 +42,6 @@ impl Reservation {
         all.push(Arc::downgrade(&owner));
         (Self { _owner: owner }, others)
     }
-}
-
-/// Whether a [`Reservation`] is held for the domain.
-pub(crate) fn is_reserved(uuid: Uuid) -> bool {
-    RESERVED.lock().iter().filter_map(Weak::upgrade).any(|owner| owner.domain.uuid == uuid)
 }
 
 /// Where a path leads, and the file there if there is one.

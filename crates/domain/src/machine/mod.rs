@@ -8,6 +8,7 @@ mod evidence;
 #[cfg(test)]
 mod evidence_model;
 mod ledger;
+pub(crate) mod recovery;
 #[cfg(test)]
 mod simulator;
 pub(crate) mod source;

@@ -15,7 +15,7 @@ use super::{Chooser, DiskPlan, Handling, Located, Purpose, Wishes};
 use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
 use crate::inventory::users::check_no_writer;
-use crate::recovery::left_behind::Original;
+use crate::ledger::Place;
 use crate::storage::arriving::locate;
 use crate::storage::copies::config_drive;
 use crate::storage::marking::{
@@ -35,7 +35,7 @@ pub(crate) struct Examined {
     /// Whether a disk is copied whole, though the caller has asked for its top image alone.
     pub is_flattened: bool,
     /// The files that the move would leave behind.
-    pub originals: Vec<Original>,
+    pub originals: Vec<Place>,
 }
 
 impl Libvirt {
@@ -52,8 +52,7 @@ impl Libvirt {
         check_no_sharer(plan, libvirt, domain).map_err(text)??;
         let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
         marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
-        let originals =
-            find_originals(self, domain, (&marks, &marked), plan.chooser).map_err(text)?;
+        let originals = find_originals(&marks, &marked).map_err(text)?;
         if wishes.destination_xml.is_some() {
             redirect(marked.iter_mut().map(|marked| &mut marked.image), &facts.sent);
         }

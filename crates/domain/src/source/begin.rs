@@ -4,6 +4,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use decant_api::MigrationId;
 use decant_api::stream::Stream;
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Begun, DomainXml, XmlView};
@@ -18,14 +19,16 @@ use super::{Departure, Disks};
 use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::copy::DomainCopy;
+use crate::definition::Stamp;
 use crate::guest_state::state_copies;
 use crate::job::{self, JOB, Job};
+use crate::ledger::{Asked, Leaving, LeftDisk};
 use crate::machine::source::{
     self as machine, Answer, Call, Facts, Goal, Ledger, Question, Refusal,
 };
 use crate::plan::Purpose;
 use crate::record::{Pause, Record};
-use crate::recovery::left_behind::note_departure;
+use crate::recovery::notes::enter_departure;
 use crate::set_up::{Description, Findings, Request, failed};
 use crate::storage::error::DiskError;
 use crate::storage::files::owners::DiskOwner;
@@ -90,9 +93,11 @@ impl Departure {
         }
     }
 
-    /// Whether the domain starts with its host.
-    pub fn autostart(&self) -> bool {
-        self.copy.autostart
+    /// Enters the move in the domain's ledger. Call it before the destination gets any of the guest.
+    pub fn enter(&self, id: MigrationId, asked: Option<Asked>) -> Result<(), Error> {
+        let leaving = Leaving { id: Some(id), asked, ..self.leaving.clone() };
+        enter_departure(&self.copy.domain, leaving)
+            .map_err(|error| Error::failed("be recorded", error))
     }
 
     /// Once the destination has prepared: fails if something has happened that the job cannot prevent.
@@ -139,9 +144,6 @@ impl Opening<'_> {
         let (offer, xml) = (&found.own, &DomainXml::parse(&found.own.xml)?);
         let (regions, small_blocks) =
             layout.map(|layout| (layout.regions, layout.small_blocks)).unzip();
-        note_departure(domain, &found.originals).map_err(failed)?;
-        state_copies::note_departure(libvirt, domain, offer.definition.is_some())
-            .map_err(failed)?;
         let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
         let copied = Vec::from_iter(mirrored.iter().map(|disk| &*disk.target).chain(streamed));
         let record = Record {
@@ -154,7 +156,21 @@ impl Opening<'_> {
             keeps_definition: order.is_some_and(|order| !order.undefines_source),
             ..Record::of_source(domain, self.qemu, Pause::None)?
         };
+        let state =
+            state_copies::to_be_left(libvirt, xml, offer.definition.is_some()).map_err(failed)?;
+        let leaving = Leaving {
+            qemu: Some(record.process.clone()),
+            stamp: Some(Stamp::of(domain)?),
+            autostart: record.autostart,
+            keeps_definition: record.keeps_definition,
+            disks: found.originals.iter().cloned().map(LeftDisk::from).collect(),
+            has_own_state: !state.is_empty(),
+            state,
+            is_callers: found.is_callers,
+            ..Leaving::default()
+        };
         let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
+        this.leaving = leaving;
         let saver = small_blocks.map(|blocks| Saver::track(&this.copy, job, blocks, offer));
         let saver = saver.transpose().map_err(|error| match this.copy.blame("be tracked", error) {
             Error::Failed { action, reason } => Error::CannotCarry { action, reason },

@@ -29,12 +29,12 @@ use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
 use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
-use crate::definition::Stamp;
 use crate::guest_events::watch::Watch;
 use crate::guest_events::{self, Reason, Verdict, reboot};
 use crate::guest_state::state_copies;
 use crate::inventory::open_images::ImageWatch;
 use crate::job::Job;
+use crate::ledger::Leaving;
 use crate::machine::source::{Goal, Ledger, Refusal};
 use crate::record::{Pause, Record, Side};
 use crate::storage::error::DiskError;
@@ -77,17 +77,11 @@ pub struct Departure {
     offered_definition: Option<String>,
     /// Whether its caller wants the guest paused on the destination. If the move fails, it runs on here.
     arrives_paused: bool,
-    /// Is told the stamp of that definition at the pause.
-    on_stamp: OnceLock<Box<dyn Fn(Stamp) + Send + Sync>>,
+    /// What its set-up has found for the ledger. A later agent reads that instead.
+    leaving: Leaving,
 }
 
 impl Departure {
-    /// Has `note` called, before the commit, with the stamp of the definition that the move may remove.
-    /// It can differ from the one at Begin, since libvirt writes the same text again when it copies a disk.
-    pub fn on_stamp(&self, note: impl Fn(Stamp) + Send + Sync + 'static) {
-        _ = self.on_stamp.set(Box::new(note));
-    }
-
     /// How many disks the engine's move copies.
     fn mirrored_disks(&self) -> usize {
         self.copy.record().mirrored_disks
@@ -129,7 +123,7 @@ impl Departure {
             hashed: None.into(),
             offered_definition: None,
             arrives_paused: false,
-            on_stamp: OnceLock::new(),
+            leaving: Leaving::default(),
         }
     }
 
@@ -192,7 +186,7 @@ impl Departure {
         let hashed = self.hashed.lock();
         let hashed = hashed.as_ref().ok_or_else(|| Error::failed(ACTION, DiskError::Unproven))?;
         hashed.iter().try_for_each(Hashed::check).map_err(|why| Error::failed(ACTION, why))?;
-        state_copies::stamp(domain, is_streamed);
+        state_copies::stamp(domain.uuid, is_streamed);
 
         let is_suspended = self.ledger().is_suspended || self.arrives_paused;
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };

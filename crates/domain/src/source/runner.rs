@@ -14,10 +14,10 @@ use crate::carrier::qemu;
 use crate::definition::{self, Stamp};
 use crate::guest_events::stop;
 use crate::job::{self, JOB, Job};
+use crate::ledger;
 use crate::machine::source::{self as machine, Answer, Call, Entry, Facts, Goal, Next, Question};
 use crate::machine::source::{Refusal, Status};
 use crate::record::{Pause, Record, Side};
-use crate::recovery::left_behind::{note_completion, note_handover};
 use crate::storage::images::activation;
 use crate::storage::images::bitmap_storage::{spares, store_again};
 use crate::storage::images::unlocked::has_reloaded_bitmaps;
@@ -75,6 +75,8 @@ pub(super) trait Caller {
 /// One attempt at a goal, with what its calls leave for each other.
 pub(super) struct Runner<'a> {
     departure: &'a Departure,
+    /// How the move has ended, if that is the attempt's goal.
+    end: Option<End>,
     job: Option<MutexGuard<'a, Option<Job>>>,
     /// For the calls that are made without the job's connection.
     other: Option<Connection>,
@@ -91,6 +93,7 @@ impl<'a> Runner<'a> {
     pub fn new(departure: &'a Departure) -> Self {
         Self {
             departure,
+            end: None,
             job: None,
             other: None,
             monitor: None,
@@ -106,6 +109,11 @@ impl<'a> Runner<'a> {
     /// As [`Caller::run`], with an error that says what could not be done.
     pub fn attempt(&mut self, goal: Goal) -> Result<(), Error> {
         let copy = &self.departure.copy;
+        self.end = match goal {
+            Goal::Conclude(end) => Some(end),
+            Goal::Resolve => Some(End::Runs),
+            _ => None,
+        };
         let action = match goal {
             Goal::Send | Goal::Mind => "be sent",
             Goal::Pause => "pause",
@@ -133,9 +141,10 @@ impl<'a> Runner<'a> {
     }
 
     fn record(&mut self, entry: Entry) -> Result<(), Error> {
-        let Departure { copy, on_stamp, .. } = self.departure;
+        let (copy, domain) = (&self.departure.copy, &self.departure.copy.domain);
         match entry {
-            Entry::Pause(Pause::Saved) => note_handover(&copy.domain, true)
+            Entry::Pause(Pause::Saved) => ledger::append(domain, ledger::Entry::HandedOver)
+                .and_then(|()| start_blocker::raise_synced(domain))
                 .map_err(|error| Error::failed("hand its disks over", error))?,
             Entry::Pause(Pause::Broken) if self.job.is_none() => {}
             Entry::Pause(Pause::Broken) => {
@@ -145,15 +154,19 @@ impl<'a> Runner<'a> {
                 )
             }
             // A guest that stays must run again, whatever becomes of this.
-            Entry::Pause(_) => _ = note_handover(&copy.domain, false),
+            Entry::Pause(_) => {
+                start_blocker::lower(&domain.name);
+                _ = ledger::append(domain, ledger::Entry::TakenBack);
+            }
             Entry::Suspended(true) => {
                 tracing::info!(
                     vm = copy.domain.name,
                     "someone has suspended the guest; it stays paused"
                 )
             }
+            // A failure only leaves the definition here after a power cut.
             Entry::Stamped(true) => {
-                on_stamp.get().zip(self.stamp).into_iter().for_each(|(note, stamp)| note(stamp))
+                _ = self.stamp.map(|stamp| ledger::append(domain, ledger::Entry::Stamped(stamp)))
             }
             Entry::Suspended(false) | Entry::Stamped(false) => {}
         }
@@ -162,6 +175,20 @@ impl<'a> Runner<'a> {
             Entry::Suspended(is_suspended) => Record { is_suspended, ..record },
             Entry::Stamped(is_on) => Record { stamp: self.stamp.filter(|_| is_on), ..record },
         })
+    }
+
+    /// Leaves the rest to recovery. A move that is dead, or cannot be noted, waits for its destination's word.
+    fn close(&self) {
+        let copy = &self.departure.copy;
+        if let Some(end @ (End::Runs | End::Gone)) = self.end {
+            let Record { process: qemu, keeps_definition, .. } = copy.record();
+            let concluded =
+                ledger::Entry::Concluded { qemu, has_left: end == End::Gone, keeps_definition };
+            if let Err(error) = ledger::append(&copy.domain, concluded) {
+                tracing::warn!(vm = copy.domain.name, %error, "cannot note how its move has ended");
+            }
+        }
+        copy.libvirt.tidy(&copy.domain);
     }
 
     fn ask(&mut self, question: Question) -> Result<bool, Trouble> {
@@ -342,9 +369,14 @@ impl Caller for Runner<'_> {
             Call::ForgetMove => {
                 suspension::end(domain);
                 snapshots::remove_all(libvirt, domain);
+                if self.end == Some(End::Runs) {
+                    self.close();
+                }
             }
 
-            Call::NoteCompletion => note_completion(domain),
+            Call::NoteCompletion => {
+                _ = ledger::append(domain, ledger::Entry::Completing(ledger::boot()?))
+            }
             Call::Confirm { undefines } => {
                 let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
                 return match self.connection()?.confirm(domain, flags, false) {
@@ -366,9 +398,9 @@ impl Caller for Runner<'_> {
                 })?
             }
             Call::Undefine => return Ok(Answer::Is(copy.undefine()?)),
-            Call::SetAsideDisks => libvirt.set_aside_disks(domain),
+            Call::SetAsideDisks => self.close(),
             Call::Tidy => {
-                libvirt.tidy_disks();
+                self.close();
                 definition::unlock(domain)?;
             }
             Call::TurnAutostartOff => copy.set_autostart(false)?,

@@ -24,9 +24,9 @@ use crate::inventory::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::inventory::file_conflicts::Reservation;
 use crate::inventory::local_files::LocalFiles;
 use crate::inventory::users::check_no_writer;
+use crate::ledger::{self, Entry};
 use crate::plan::flattening::check_own_definition;
 use crate::plan::{Chooser, Purpose};
-use crate::recovery::left_behind::{Original, note_arrival};
 use crate::storage::copies::copy_targets::{Place, Target, Wanted, pin};
 use crate::storage::copies::space::{Booking, Copy};
 use crate::storage::files::own_files::{OwnFiles, partial_name};
@@ -184,7 +184,7 @@ impl Libvirt {
         }
         if !copied.is_empty() {
             // What this domain has left here, or an earlier attempt, may still be in the way.
-            self.tidy_disks();
+            self.tidy_all(|_| false);
         }
         let mut targets = Vec::new();
         for (wanted, expected) in copied {
@@ -377,15 +377,10 @@ impl ArrivingDisks {
             copy.hold_for(pid)?;
         }
         let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
-            Some(Original {
-                path: it.real.clone(),
-                place: place_id(&it.found?).ok()?,
-                is_callers: false,
-                qemu: None,
-                is_state: false,
-            })
+            Some(ledger::Place { path: it.real.clone(), place: place_id(&it.found?).ok()? })
         });
-        note_arrival(&self.domain, &Vec::from_iter(new))?;
+        let new = Vec::from_iter(new);
+        (!new.is_empty()).then(|| ledger::append(&self.domain, Entry::Copying(new))).transpose()?;
         for Target { wanted, real, place, found, .. } in &self.targets {
             let Some(found) = found.filter(|it| !it.is_device()) else { continue };
             let partial = (*place != Place::Given).then(|| partial_name(real));

@@ -20,9 +20,9 @@ use crate::inventory::descriptors::{Named, OpenFile, readable_files};
 use crate::inventory::open_images::check_not_swapped;
 use crate::inventory::real_paths::read_header;
 use crate::inventory::users::chain_below;
+use crate::ledger::Place;
 use crate::plan::facts::Facts;
 use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, Purpose};
-use crate::recovery::left_behind::Original;
 use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img;
@@ -234,38 +234,16 @@ pub(crate) fn check_no_snapshot(
     }
 }
 
-/// The files and devices that the copied disks will leave: those that QEMU has open. The
-/// guest's UEFI variables and TPM state are left too, unless they are shared.
-pub(crate) fn find_originals(
-    host: &Libvirt,
-    domain: &Domain,
-    (marks, marked): (&Marks, &[Marked]),
-    chooser: Chooser,
-) -> io::Result<Vec<Original>> {
-    let (mut originals, is_callers) = (Vec::new(), chooser == Chooser::Caller);
-    let qemu = find_qemu(domain)?.and_then(|it| it.identity().ok());
+/// The files and devices that the copied disks will leave: those that QEMU has open.
+pub(crate) fn find_originals(marks: &Marks, marked: &[Marked]) -> io::Result<Vec<Place>> {
+    let mut originals = Vec::new();
     for Marked { path, image, .. } in marked {
         if matches!(image.expected, Expected::Vacant { original: Some(_), .. }) {
             let (file, stat) = find_image(&marks.storage, path)?;
             if marks.find_open(&marks.storage.real_path(file)?, &stat)?.is_some() {
-                originals.push(Original {
-                    path: path.into(),
-                    place: place_id(&stat)?,
-                    is_callers,
-                    qemu: qemu.clone(),
-                    is_state: false,
-                });
+                originals.push(Place { path: path.into(), place: place_id(&stat)? });
             }
         }
-    }
-    for path in host.own_state(&marks.storage, domain).map_err(io::Error::other)? {
-        originals.push(Original {
-            path,
-            place: String::new(),
-            is_callers,
-            qemu: qemu.clone(),
-            is_state: true,
-        });
     }
     Ok(originals)
 }

@@ -16,16 +16,16 @@ use super::error::DiskError;
 use super::network::destination::{ProvenNode, check_nodes};
 use super::network::samples::{self, Sample};
 use crate::Libvirt;
+use crate::durable::rename;
 use crate::guest_state::GuestState;
-use crate::guest_state::state_copies;
 use crate::inventory::descriptors::{FileId, readable_files};
-use crate::recovery::left_behind::forget_arrival;
+use crate::ledger::{self, Entry};
 use crate::storage::copies::space::Booking;
-use crate::storage::files::own_files::{OwnFiles, rename};
+use crate::storage::files::own_files::OwnFiles;
 use crate::storage::images::bitmap_storage::check_loaded;
 
 /// The files that a destination has accepted for a domain. Keep it in the move's record.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ProvenFiles {
     pub(crate) uuid: [u8; 16],
     /// The proven images, and the targets of copies.
@@ -72,8 +72,6 @@ impl ProvenFiles {
     /// Gives each copied disk its real name, for good. Call it once the copy is whole, before Finish.
     pub fn before_finish(&self) -> Result<(), DiskError> {
         Booking::stop_watch(Uuid(self.uuid));
-        crate::recovery::unfinished::forget(Uuid(self.uuid))?;
-        state_copies::note_finish(Uuid(self.uuid))?;
         // QEMU has flushed each copy, unless its disk has `cache='unsafe'`.
         for path in &self.given {
             fs::File::open(path)
@@ -143,7 +141,7 @@ impl ProvenFiles {
 
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
     /// Unless the guest `may_have_run` here, it removes the copies.
-    pub fn conclude(&self, libvirt: &Libvirt, may_have_run: bool) {
+    pub fn conclude(&self, (libvirt, domain): (&Libvirt, &Domain), may_have_run: bool) {
         for copy in &self.copies {
             if !may_have_run && let Err(error) = copy.discard() {
                 tracing::warn!(path = ?copy.path, %error, "cannot remove the copy of a disk");
@@ -153,14 +151,8 @@ impl ProvenFiles {
                 _ = libvirt.connect().and_then(|mut it| it.refresh_pool(pool));
             }
         }
-        // The copies of a move in doubt may turn out stale, and must then make way for the next.
-        if !(self.copies.is_empty()
-            || may_have_run && crate::start_blocker::has_note(Uuid(self.uuid)))
-        {
-            forget_arrival(Uuid(self.uuid));
-        }
-        if let Err(error) = state_copies::conclude_arrival(Uuid(self.uuid), may_have_run) {
-            tracing::warn!(%error, "cannot record what has become of a guest's state");
+        if !self.copies.is_empty() {
+            _ = ledger::append(domain, Entry::CopiesConcluded { keeps: may_have_run });
         }
         Booking::release(Uuid(self.uuid));
     }
@@ -209,18 +201,7 @@ mod tests {
     /// Another process stands for QEMU, since this one's descriptors come and go. The record goes
     /// through JSON, as it does for a restarted agent.
     fn may_resume(images: &[ProvenImage], [one, two]: [&File; 2]) -> bool {
-        let proven = ProvenFiles {
-            uuid: [0; 16],
-            images: images.into(),
-            nodes: vec![],
-            samples: vec![],
-            bitmaps: vec![],
-            broken_bitmaps: None,
-            others: vec![],
-            copies: vec![],
-            given: vec![],
-            state: GuestState::default(),
-        };
+        let proven = ProvenFiles { images: images.into(), ..ProvenFiles::default() };
         let proven: ProvenFiles =
             serde_json::from_slice(&serde_json::to_vec(&proven).unwrap()).unwrap();
         let mut qemu = Command::new("cat");

@@ -5,22 +5,18 @@
 //! a definition with no devices, which has no state to delete when it goes.
 //!
 //! For a copy that may yet run, the placeholder is only a file, which libvirtd reads if it restarts.
-//! Only a copy that is about to be ended has it defined. A record says what is left to do, in case the
+//! Only a copy that is about to be ended has it defined. The ledger says what is left to do, in case the
 //! agent dies.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use decant_libvirt::{Connection, Domain, State, XmlView};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::definition_probe;
 use crate::definition::{self, Stamp};
+use crate::ledger::{self, Entry, Placeholder};
 use crate::{DiskOwner, DomainQemu};
-
-const DIRECTORY: &str = "/var/lib/libvirt/decant/ending";
 
 const PLACEHOLDER: &str = "<title>A placeholder, which decant will remove</title>";
 
@@ -28,16 +24,6 @@ const PLACEHOLDER: &str = "<title>A placeholder, which decant will remove</title
 static LOCK: Mutex<()> = Mutex::new(());
 
 type Trouble = Box<dyn std::error::Error + Send + Sync>;
-
-#[derive(Serialize, Deserialize)]
-struct Ending {
-    name: String,
-    uuid: String,
-    disk_owners: Vec<DiskOwner>,
-    /// In a record of release 0.1: the QEMU whose own XML it may have defined in the placeholder's place.
-    #[serde(default)]
-    replaced_by: Option<String>,
-}
 
 /// Call it just before a paused copy is ended in that way, and [`finish`] after.
 pub fn prepare(
@@ -78,7 +64,7 @@ pub fn protect_incoming(connection: &mut Connection, domain: &Domain) -> Result<
 
 /// Whether [`finish`] has anything to do for the domain.
 pub fn is_recorded(domain: &Domain) -> bool {
-    record_path(&domain.uuid.to_string()).exists()
+    ledger::read(domain.uuid).is_ok_and(|ledger| ledger.ending.is_some())
 }
 
 /// Removes the file after Finish. It fails if a restarted libvirtd has read it: libvirt remembers a
@@ -103,9 +89,9 @@ fn placeholder(domain: &Domain) -> String {
 }
 
 fn record(domain: &Domain, disk_owners: Vec<DiskOwner>) {
-    let (name, uuid) = (domain.name.clone(), domain.uuid.to_string());
+    let ending = Some(Placeholder { disk_owners, replaced_by: None });
     // A full disk must not keep a stale copy alive.
-    if let Err(error) = save(&Ending { name, uuid, disk_owners, replaced_by: None }) {
+    if let Err(error) = ledger::append(domain, Entry::Ending(ending)) {
         tracing::warn!(vm = domain.name, %error, "cannot record that a copy is being ended");
     }
 }
@@ -137,56 +123,54 @@ pub fn finish_all(connection: &mut Connection, skipped: impl Fn(&str) -> bool) {
 
 fn finish_each(connection: &mut Connection, skipped: impl Fn(&str) -> bool, has_arrived: bool) {
     let _lock = LOCK.lock();
-    for file in fs::read_dir(DIRECTORY).into_iter().flatten().flatten().map(|it| it.path()) {
-        if file.extension().is_some_and(|it| it == "json")
-            && let Err(error) = finish_one(connection, &file, &skipped, has_arrived)
+    for (domain, ledger) in ledger::all() {
+        if let Some(ending) = ledger.ending
+            && let Err(error) = finish_one(connection, (&domain, &ending), &skipped, has_arrived)
         {
-            tracing::warn!(?file, %error, "cannot clear up after a copy that was ended");
+            tracing::warn!(vm = domain.name, %error, "cannot clear up after a copy that was ended");
         }
     }
 }
 
 fn finish_one(
     connection: &mut Connection,
-    file: &Path,
+    (domain, ending): (&Domain, &Placeholder),
     skipped: impl Fn(&str) -> bool,
     has_arrived: bool,
 ) -> Result<(), Trouble> {
-    let ending: Ending = serde_json::from_slice(&fs::read(file)?)?;
-    let domain = Domain { name: ending.name.clone(), uuid: ending.uuid.parse()? };
-    let is_active = connection.active_domains()?.contains(&domain);
+    let is_active = connection.active_domains()?.contains(domain);
     if skipped(&domain.name)
-        || is_active && !has_arrived && connection.state(&domain)? != State::Running
+        || is_active && !has_arrived && connection.state(domain)? != State::Running
     {
         return Ok(());
     }
     DiskOwner::restore_all(&ending.disk_owners);
-    if is_own_definition(connection, &domain, &ending)? {
-        definition::lock(&domain)?;
+    if is_own_definition(connection, domain, ending)? {
+        definition::lock(domain)?;
         let mut undefine = || {
-            if is_own_definition(connection, &domain, &ending)? {
-                connection.undefine(&domain)?;
+            if is_own_definition(connection, domain, ending)? {
+                connection.undefine(domain)?;
             }
             Ok::<_, Trouble>(())
         };
         let undefined = undefine();
-        definition::unlock(&domain)?;
+        definition::unlock(domain)?;
         undefined?;
         definition::sync()?;
-    } else if ending.replaced_by.is_some() || Stamp::of(&domain)? == Stamp::Absent {
+    } else if ending.replaced_by.is_some() || Stamp::of(domain)? == Stamp::Absent {
         // An agent may have died with that lock.
-        definition::unlock(&domain)?;
+        definition::unlock(domain)?;
     }
-    definition::remove_file_if(&domain, is_placeholder)?;
-    definition::unpin(&domain)?;
-    Ok(fs::remove_file(file)?)
+    definition::remove_file_if(domain, is_placeholder)?;
+    definition::unpin(domain)?;
+    Ok(ledger::append(domain, Entry::Ending(None))?)
 }
 
 /// Whether the domain's definition is a placeholder, or one's replacement that nobody has made use of.
 fn is_own_definition(
     connection: &mut Connection,
     domain: &Domain,
-    ending: &Ending,
+    ending: &Placeholder,
 ) -> Result<bool, Trouble> {
     let Some(xml) = connection.definition(domain)? else { return Ok(false) };
     if is_placeholder(&xml) {
@@ -197,18 +181,4 @@ fn is_own_definition(
         && definition::is_pinned(domain)
         && !connection.autostart(domain)?
         && DomainQemu::find(domain)?.is_none_or(|it| it.identity == *qemu))
-}
-
-fn record_path(uuid: &str) -> PathBuf {
-    Path::new(DIRECTORY).join(format!("{uuid}.json"))
-}
-
-fn save(ending: &Ending) -> io::Result<()> {
-    let path = record_path(&ending.uuid);
-    let draft = path.with_extension("new");
-    fs::create_dir_all(DIRECTORY)?;
-    let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec(ending)?).and_then(|()| file.sync_all())?;
-    fs::rename(draft, path)?;
-    Path::new(DIRECTORY).ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
 }

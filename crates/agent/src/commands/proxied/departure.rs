@@ -16,7 +16,7 @@ use decant_trust::Principal;
 use super::{RETRY_INTERVAL, invalid};
 use crate::commands::Agent;
 use crate::commands::obstacle::{CannotCarry, StartError};
-use crate::domains::{handle_of, leftover};
+use crate::domains::handle_of;
 use crate::epochs::now_ms;
 use crate::grant;
 use crate::inventory::{CopyState, Entry, RequestError};
@@ -118,10 +118,9 @@ impl Call<'_> {
         let mut outgoing = self.carry(&set_up.description)?;
         outgoing.attempt.parameters.postcopy_timeout_ms =
             Some(timeout_ms(libvirt) + SOURCE_GRACE_MS);
-        let asked = leftover::Asked {
+        let asked = decant_domain::Asked {
             destination: outgoing.attempt.destination.clone(),
             host: order.host.clone(),
-            keeps_definition: !order.undefines_source,
         };
         Ok(agent.send_domain(set_up, outgoing, Some(asked)).map(drop)?)
     }

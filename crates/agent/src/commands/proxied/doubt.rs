@@ -11,7 +11,6 @@ use decant_api::{Migration, MigrationId};
 
 use super::RETRY_INTERVAL;
 use crate::commands::Agent;
-use crate::domains::leftover;
 use crate::peers::Peers;
 
 /// How long a success waits for the source's definition to go. The agent sees to that later too.
@@ -70,7 +69,7 @@ impl Agent {
 
 fn await_tidied(id: MigrationId) {
     let deadline = Instant::now() + TIDY_TIMEOUT;
-    while leftover::asked(id).is_some() && Instant::now() < deadline {
+    while decant_domain::unsettled().iter().any(|open| open.id == id) && Instant::now() < deadline {
         std::thread::sleep(RETRY_INTERVAL);
     }
 }

@@ -20,7 +20,7 @@ use super::space::{Copy, thin_volume};
 use crate::Libvirt;
 use crate::inventory::real_paths::{follow, read_header};
 use crate::inventory::users::users;
-use crate::recovery::left_behind::is_stranded;
+use crate::ledger::{self, Place as Known};
 use crate::storage::files::own_files::OwnFiles;
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img::{self, Alone, Contents, Medium};
@@ -397,6 +397,14 @@ impl Header<'_> {
             has_bitmaps => Ok(has_bitmaps),
         }
     }
+}
+
+/// Whether a move of the domain that was never concluded has copied a disk into this very file.
+fn is_stranded(domain: &Domain, real: &Path, file: &Stat) -> io::Result<bool> {
+    let is_it = |Known { path, place }: &Known| {
+        path == real && decant_vmm::disks::place_id(file).is_ok_and(|id| id == *place)
+    };
+    Ok(ledger::read(domain.uuid)?.copies.iter().any(is_it))
 }
 
 #[cfg(test)]

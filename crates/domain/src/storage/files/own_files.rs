@@ -5,14 +5,15 @@
 //! a partial copy, and it may be removed whatever has crashed. Each has a link in one directory, which
 //! is made first, so that all are found without a search of the host's storage.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, symlink};
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+use crate::durable::{self, PRIVATE, rename, sync_parent};
 
 const DIRECTORY: &str = "/var/lib/libvirt/decant/files";
 
@@ -84,7 +85,7 @@ impl OwnFiles {
     /// Removes a file that is set aside, for good, and its link.
     pub fn remove(&self, name: &Path) -> io::Result<()> {
         let _renaming = RENAMING.lock();
-        fs::remove_file(name).and_then(|()| sync_directory(name))?;
+        fs::remove_file(name).and_then(|()| sync_parent(name))?;
         let mut own = self.links()?.into_iter().filter(|(_, path)| path == name);
         own.try_for_each(|(link, _)| fs::remove_file(link))
     }
@@ -102,10 +103,7 @@ impl OwnFiles {
         }
         let _renaming = RENAMING.lock();
         self.link(&name)?;
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&name)?;
-        let written = file.write_all(contents).and_then(|()| file.sync_all());
-        written.inspect_err(|_| _ = fs::remove_file(&name))?;
-        sync_directory(&name).map(|()| name)
+        durable::create(&name, contents, PRIVATE).map(|()| name)
     }
 
     pub fn set_aside_files(&self) -> io::Result<Vec<SetAside>> {
@@ -154,9 +152,7 @@ impl OwnFiles {
     /// It also drops the links to files that have gone from the same directory. Any other directory
     /// may only be unmounted.
     fn link(&self, name: &Path) -> io::Result<()> {
-        let parent = self.0.parent().expect("it has a directory");
-        // QEMU reads other files there.
-        DirBuilder::new().recursive(true).mode(0o755).create(parent)?;
+        durable::make_directory(self.0.parent().expect("it has a directory"))?;
         DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
         for (link, path) in self.links()? {
             if path.parent() == name.parent() && !path.try_exists()? {
@@ -164,22 +160,8 @@ impl OwnFiles {
             }
         }
         let link = self.0.join(format!("{:016x}", rand::random::<u64>()));
-        symlink(name, &link).and_then(|()| sync_directory(&link))
+        symlink(name, &link).and_then(|()| sync_parent(&link))
     }
-}
-
-/// Renames a file for good, and replaces none.
-pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    match renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
-        // Some file systems take no flags, as ZFS before 2.2.
-        Err(rustix::io::Errno::INVAL) if !to.try_exists()? => fs::rename(from, to)?,
-        renamed => renamed?,
-    }
-    sync_directory(to)
-}
-
-pub(crate) fn sync_directory(file: &Path) -> io::Result<()> {
-    File::open(file.parent().unwrap_or(file))?.sync_all()
 }
 
 /// As `web.qcow2.decant-old-20270108T111800Z-1f3c`.
@@ -229,15 +211,6 @@ mod tests {
         rename(&whole.1, &whole.0).unwrap();
         own.remove_partial_copies(|it| it == written.1).unwrap();
         assert_eq!([orphan.1, written.1, whole.0].map(|it| it.exists()), [false, true, true]);
-    }
-
-    #[test]
-    fn a_rename_replaces_no_file() {
-        let home = tempfile::tempdir().unwrap();
-        let [from, to] = ["from", "to"].map(|it| home.path().join(it));
-        fs::write(&from, "copy").and_then(|()| fs::write(&to, "data")).unwrap();
-        assert_eq!(rename(&from, &to).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
-        assert_eq!(fs::read_to_string(to).unwrap(), "data");
     }
 
     #[test]

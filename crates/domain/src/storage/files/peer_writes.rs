@@ -5,10 +5,9 @@
 //! and a hook judges the chains that libvirt has found, before it hands them to QEMU.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use decant_libvirt::disks::{Disk, Source, without_notes};
 use decant_libvirt::files::{NamedFile, Role};
@@ -18,9 +17,9 @@ use decant_vmm::storage::Storage;
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 
-use super::own_files::sync_directory;
 use crate::Libvirt;
 use crate::definition::DEFINITION_DIR;
+use crate::durable;
 use crate::storage::text;
 
 /// Where the package puts `packaging/libvirt-chains-hook`.
@@ -143,10 +142,7 @@ impl Libvirt {
         }
         let images = images.into_iter().map(|it| it.path.clone()).collect();
         let bounds = serde_json::to_vec(&Bounds { directories: self.directories.clone(), images })?;
-        let draft = record.with_extension("new");
-        let mut file = fs::create_dir_all(RECORDS).and_then(|()| File::create(&draft))?;
-        file.write_all(&bounds).and_then(|()| file.sync_all())?;
-        fs::rename(draft, &record).and_then(|()| sync_directory(&record))
+        durable::replace(&record, &bounds, durable::PUBLIC)
     }
 
     /// For libvirt's hook: fails if a domain must not start with the chains in this XML.

@@ -5,28 +5,22 @@
 //! outlasts a crash, and the guest's own end.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::io;
+use std::iter::repeat;
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::time::{Duration, Instant, SystemTime};
 
-use decant_api::disks::{Location, Login};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain, Error, Uuid};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::source::ServerWatch;
-use crate::ledger::records::{all_records, read, record, write};
-use crate::ledger::reserve::with_room;
+use crate::ledger::{self, Entry, ProofSnapshot};
 use crate::storage::error::DiskError;
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::{Libvirt, find_qemu, read_status};
-
-/// Each snapshot has a record of its own, under the random UUID in its name.
-const RECORD: &str = "snapshot";
 
 const PREFIX: &str = "decant-proof-";
 
@@ -45,16 +39,6 @@ static IN_USE: Mutex<BTreeMap<String, bool>> = Mutex::new(BTreeMap::new());
 
 /// Is locked while leftovers are removed, and has the time of the last failure.
 static SWEEP: Mutex<Option<Instant>> = Mutex::new(None);
-
-#[derive(Serialize, Deserialize)]
-struct Made {
-    name: String,
-    domain: (String, [u8; 16]),
-    /// The block node by which the domain's QEMU takes commands for it.
-    root: String,
-    location: Location,
-    login: Login,
-}
 
 /// A snapshot that a move relies on. Once this is dropped, [`sweep`] removes it.
 pub(super) struct Snapshot {
@@ -79,17 +63,16 @@ impl Snapshot {
         let drive = drives.find(|drive| is_drive_of(drive, &disk.alias));
         let root = drive.and_then(|drive| drive["inserted"]["node-name"].as_str());
         let root = root.ok_or_else(|| format!("QEMU does not list its disk {}", disk.target))?;
-        let id = Uuid(rand::random());
-        let this = Self { name: format!("{PREFIX}{id}") };
+        let this = Self { name: format!("{PREFIX}{}", Uuid(rand::random())) };
         IN_USE.lock().insert(this.name.clone(), true);
-        let made = [Made {
+        let made = ProofSnapshot {
             name: this.name.clone(),
-            domain: (domain.name.clone(), domain.uuid.0),
             root: root.into(),
             location: image.location.clone(),
             login: image.login.clone(),
-        }];
-        with_room(|| write(&record(id, RECORD), &made))?;
+            made: SystemTime::now(),
+        };
+        ledger::append(domain, Entry::SnapshotMade(made.into()))?;
         let arguments = json!({ "device": root, "name": this.name });
         job.qmp(domain, "blockdev-snapshot-internal-sync", arguments).map_err(|error| {
             format!(
@@ -120,14 +103,9 @@ impl Listed {
     }
 }
 
-impl Made {
-    fn domain(&self) -> Domain {
-        Domain { name: self.domain.0.clone(), uuid: Uuid(self.domain.1) }
-    }
-
+impl ProofSnapshot {
     /// Needs no key, and finds the image under any name. Says whether the snapshot was there.
-    fn remove_by_qemu(&self, libvirt: &Libvirt) -> Result<bool, DiskError> {
-        let domain = &self.domain();
+    fn remove_by_qemu(&self, libvirt: &Libvirt, domain: &Domain) -> Result<bool, DiskError> {
         let Some(qemu) = find_qemu(domain)? else { return Ok(false) };
         let mut connection = libvirt.connect()?;
         // QEMU would wait for a server that hangs, and its guest with it.
@@ -140,8 +118,8 @@ impl Made {
         }
     }
 
-    fn remove(&self, libvirt: &Libvirt) -> Result<(), DiskError> {
-        if !self.remove_by_qemu(libvirt)? {
+    fn remove(&self, libvirt: &Libvirt, domain: &Domain) -> Result<(), DiskError> {
+        if !self.remove_by_qemu(libvirt, domain)? {
             libvirt.medium(&self.location, &self.login)?.alone().remove_snapshot(&self.name)?;
         }
         Ok(())
@@ -150,15 +128,11 @@ impl Made {
 
 /// On the source, as a move ends and while its QEMU lives. What fails is left to [`sweep`].
 pub(crate) fn remove_all(libvirt: &Libvirt, domain: &Domain) {
-    for (_, record) in all_records(RECORD) {
-        let all = read::<Made>(&record).unwrap_or_default();
-        for made in all.into_iter().filter(|made| made.domain() == *domain) {
-            if made.remove_by_qemu(libvirt).unwrap_or(false) {
-                _ = fs::remove_file(&record);
-                IN_USE.lock().remove(&made.name);
-            } else {
-                IN_USE.lock().insert(made.name, false);
-            }
+    for made in ledger::read(domain.uuid).unwrap_or_default().snapshots {
+        if made.remove_by_qemu(libvirt, domain).unwrap_or(false) {
+            _ = forget(domain, made.name);
+        } else {
+            IN_USE.lock().insert(made.name, false);
         }
     }
 }
@@ -166,15 +140,16 @@ pub(crate) fn remove_all(libvirt: &Libvirt, domain: &Domain) {
 /// Removes the snapshots that no move relies on, in a thread of its own, since Ceph may not answer.
 pub(crate) fn sweep(libvirt: &Libvirt) -> io::Result<()> {
     let is_due = |failed: &Option<Instant>| failed.is_none_or(|at| at.elapsed() > RETRY_INTERVAL);
-    if all_records(RECORD).next().is_none() || !SWEEP.try_lock().is_some_and(|last| is_due(&last)) {
+    let all = || ledger::all().flat_map(|(domain, ledger)| repeat(domain).zip(ledger.snapshots));
+    if all().next().is_none() || !SWEEP.try_lock().is_some_and(|last| is_due(&last)) {
         return Ok(());
     }
     let libvirt = libvirt.clone();
     let remove_leftovers = move || {
         let Some(mut last_failure) = SWEEP.try_lock() else { return };
-        for (_, record) in all_records(RECORD) {
-            if let Err(error) = remove_leftover(&libvirt, &record) {
-                tracing::warn!(?record, %error, "cannot remove a snapshot of an RBD image");
+        for (domain, made) in all() {
+            if let Err(error) = remove_leftover(&libvirt, &domain, made) {
+                tracing::warn!(vm = domain.name, %error, "cannot remove a snapshot of an RBD image");
                 *last_failure = Some(Instant::now());
             }
         }
@@ -182,26 +157,30 @@ pub(crate) fn sweep(libvirt: &Libvirt) -> io::Result<()> {
     std::thread::Builder::new().name("rbd-sweep".into()).spawn(remove_leftovers).map(drop)
 }
 
-fn remove_leftover(libvirt: &Libvirt, record: &Path) -> Result<(), DiskError> {
-    // The record of one that is in use may be half written.
-    let name = format!("{PREFIX}{}", record.file_stem().unwrap_or_default().display());
-    if IN_USE.lock().get(&name).copied().unwrap_or_else(|| FIRST_SWEEP.elapsed() < GRACE) {
+fn remove_leftover(
+    libvirt: &Libvirt,
+    domain: &Domain,
+    made: ProofSnapshot,
+) -> Result<(), DiskError> {
+    // An earlier agent may have handed the guest over, and the destination has yet to look.
+    let is_held = |status: String| status.contains("<domstatus state='paused' reason='migrat");
+    let is_in_use = IN_USE.lock().get(&made.name).copied();
+    if is_in_use.unwrap_or_else(|| FIRST_SWEEP.elapsed() < GRACE)
+        || read_status(domain).is_ok_and(is_held)
+    {
         return Ok(());
     }
-    for made in read::<Made>(record)? {
-        // An earlier agent may have handed the guest over, and the destination has yet to look.
-        let is_held = |status: String| status.contains("<domstatus state='paused' reason='migrat");
-        if read_status(&made.domain()).is_ok_and(is_held) {
-            return Ok(());
+    if let Err(error) = made.remove(libvirt, domain) {
+        if made.made.elapsed().unwrap_or_default() < PATIENCE {
+            return Err(error);
         }
-        if let Err(error) = made.remove(libvirt) {
-            if record.metadata()?.modified()?.elapsed().unwrap_or_default() < PATIENCE {
-                return Err(error);
-            }
-            let (image, snapshot) = (&made.location.name, &made.name);
-            tracing::error!(%error, "if it is still there, run `rbd snap rm {image}@{snapshot}`");
-        }
+        let (image, snapshot) = (&made.location.name, &made.name);
+        tracing::error!(%error, "if it is still there, run `rbd snap rm {image}@{snapshot}`");
     }
+    Ok(forget(domain, made.name)?)
+}
+
+fn forget(domain: &Domain, name: String) -> io::Result<()> {
     IN_USE.lock().remove(&name);
-    Ok(fs::remove_file(record)?)
+    ledger::append(domain, Entry::SnapshotRemoved(name))
 }

@@ -17,8 +17,7 @@ use serde_json::{Value, json};
 
 use super::full_bitmap;
 use crate::carrier::sockets::private_directory;
-use crate::ledger::records::{all_records, record, write};
-use crate::ledger::reserve::with_room;
+use crate::ledger::{self, Entry, Stage};
 use crate::resume_blocker::give_file;
 use crate::{Libvirt, find_qemu};
 
@@ -29,8 +28,6 @@ const SPARE: &str = "decant-spare-";
 const REPLACEMENT: &str = "decant-replacement-";
 /// In QEMU's own directory while there may be spares. To ask QEMU would read disks that may hang.
 const MARK: &str = "decant-spare-bitmaps";
-/// The record of a domain whose images may have persistent spares. It outlasts that QEMU.
-const STORED: &str = "spares";
 
 #[derive(Deserialize)]
 struct Bitmap {
@@ -100,7 +97,7 @@ pub(super) fn make(
     use_up_all(job, domain)?;
     give_file(domain, MARK, &[])?;
     // A host whose disk is full must still be drained.
-    if !copied.is_empty() && with_room(|| write(&record(domain.uuid, STORED), &[(); 0])).is_err() {
+    if !copied.is_empty() && ledger::append(domain, Entry::Spares(true)).is_err() {
         copied = &[];
     }
     let mut actions = Vec::new();
@@ -131,16 +128,13 @@ fn use_up_all(libvirt: &mut Connection, domain: &Domain) -> Result<(), Error> {
 }
 
 /// Uses up the spares that a move has left in images, once their guest runs and no move needs them. A domain
-/// that `may_come_back` can have lost its definition for now. With no record, it asks nothing of libvirt.
-pub(crate) fn use_up_stored(
-    host: &Libvirt,
-    may_come_back: impl Fn(Uuid) -> bool,
-) -> io::Result<()> {
-    let is_done = |uuid| {
+/// that may come back can have lost its definition for now. With no spares, it asks nothing of libvirt.
+pub(crate) fn use_up_stored(host: &Libvirt) -> io::Result<()> {
+    let is_done = |uuid: Uuid, may_come_back: bool| {
         let libvirt = &mut host.connect()?;
         let Some(domain) = libvirt.all_domains()?.into_iter().find(|known| known.uuid == uuid)
         else {
-            return Ok(!may_come_back(uuid));
+            return Ok(!may_come_back);
         };
         // Only then is QEMU sure to have its images active.
         while libvirt.state(&domain)? == State::Running && !may_exist(&domain) {
@@ -155,10 +149,12 @@ pub(crate) fn use_up_stored(
         Ok::<_, Error>(false)
     };
     let mut outcome = Ok(());
-    for (uuid, record) in all_records(STORED) {
-        let is_done = is_done(uuid).map_err(io::Error::other);
-        outcome = outcome
-            .and(is_done.and_then(|done| if done { fs::remove_file(record) } else { Ok(()) }));
+    for (domain, ledger) in ledger::all().filter(|(_, ledger)| ledger.has_spares) {
+        let may_come_back = ledger.departure.is_some_and(|leaving| leaving.stage != Stage::Here);
+        let is_done = is_done(domain.uuid, may_come_back).map_err(io::Error::other);
+        let forget =
+            |is_done| if is_done { ledger::append(&domain, Entry::Spares(false)) } else { Ok(()) };
+        outcome = outcome.and(is_done.and_then(forget));
     }
     outcome
 }

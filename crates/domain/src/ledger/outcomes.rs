@@ -1,0 +1,71 @@
+//! How this host's latest moves have ended, where the other host may need to hear that after a power cut.
+//!
+//! A move that the list lacks is only in doubt, and an operator can settle that.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use decant_api::MigrationId;
+use serde::{Deserialize, Serialize};
+
+use super::{DIRECTORY, Durability, store};
+
+pub(super) const FILE: &str = "outcomes";
+
+/// Of each [`Kind`].
+const MAX_KEPT: usize = 256;
+
+/// How one move has ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The move.
+    pub id: MigrationId,
+    /// Its other host. `None` if the move's record was lost.
+    pub peer: Option<String>,
+    /// What this host knows.
+    pub kind: Kind,
+}
+
+/// What one host knows of a move's end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// The guest never ran on this destination.
+    NeverRan,
+    /// The same, and its source puts the guest's files back only on this word.
+    NeverRanOnFiles,
+    /// This source has resumed its held copy.
+    Resumed,
+    /// This source has discarded its held copy.
+    Discarded,
+}
+
+/// The latest come last.
+pub fn all() -> Vec<Outcome> {
+    store::read(&path()).unwrap_or_default()
+}
+
+/// Takes the place of any other outcome of that move.
+pub fn keep(outcome: Outcome) -> io::Result<()> {
+    store::update(&path(), Durability::Synced, |all| add(all, outcome))
+}
+
+/// For a move that is tried again under the same ID.
+pub(crate) fn forget(id: MigrationId) -> io::Result<()> {
+    store::update(&path(), Durability::Synced, |all: &mut Vec<Outcome>| {
+        all.retain(|outcome| outcome.id != id);
+    })
+}
+
+pub(super) fn add(all: &mut Vec<Outcome>, new: Outcome) {
+    all.retain(|old| old.id != new.id);
+    let mut alike = (0..all.len()).filter(|&index| all[index].kind == new.kind);
+    if let Some(oldest) = alike.nth_back(MAX_KEPT - 1) {
+        all.remove(oldest);
+    }
+    all.push(new);
+}
+
+fn path() -> PathBuf {
+    Path::new(DIRECTORY).join(FILE)
+}

@@ -1,0 +1,61 @@
+//! How a move enters itself in its domain's ledger.
+
+use std::io;
+use std::net::IpAddr;
+
+use decant_api::agent::Attempt;
+use decant_libvirt::{Domain, DomainXml};
+
+use super::claim::{Claim, PASSES};
+use crate::definition::Stamp;
+use crate::guest_state::state_copies::{self, files_of};
+use crate::ledger::{self, Arriving, Entry, Leaving, Standing, outcomes};
+use crate::{Libvirt, start_blocker};
+
+/// Call it before the destination gets any of the guest's state.
+pub(crate) fn enter_departure(domain: &Domain, leaving: Leaving) -> io::Result<()> {
+    let _pass = PASSES.lock(domain.uuid);
+    ledger::append(domain, Entry::Departing(leaving.into()))
+}
+
+/// An arrival that is in its ledger, and that recovery leaves alone.
+pub(crate) struct Entered {
+    _claim: Claim,
+    /// Whether its blocker guards anything that can outlast a power cut.
+    is_lasting: bool,
+}
+
+impl Entered {
+    /// Call it before Prepare. The source is asked at `address`, if no controller has ordered the move.
+    pub fn new(
+        libvirt: &Libvirt,
+        (domain, xml): (&Domain, &DomainXml<'_>),
+        (attempt, address): (&Attempt, Option<IpAddr>),
+        copies_disks: bool,
+    ) -> io::Result<Self> {
+        let _pass = PASSES.lock(domain.uuid);
+        let is_defined = Stamp::of(domain).map_err(io::Error::other)? != Stamp::Absent;
+        let brings_files = copies_disks || !files_of(xml).is_empty();
+        let state = state_copies::yet_to_be_made(libvirt, xml)?;
+        let this =
+            Self { _claim: Claim::new(domain.uuid), is_lasting: is_defined || !state.is_empty() };
+        outcomes::forget(attempt.id)?;
+        let arriving = Arriving {
+            id: attempt.id,
+            source: attempt.source.clone(),
+            address,
+            stage: if brings_files { Standing::Prepared } else { Standing::InDoubt },
+            brings_files,
+            is_hosts_own: is_defined && !brings_files,
+            state,
+        };
+        ledger::append(domain, Entry::Arriving(arriving)).map(|()| this)
+    }
+
+    /// Finish gives this host a definition, while the source may yet resume its own copy. Call it after
+    /// Prepare, which refuses a namesake's domain. See `journal/bug-so7-resumed-source-leaves-a-copy.md`.
+    pub fn block_starts(&self, domain: &Domain) -> io::Result<()> {
+        start_blocker::raise(domain)?;
+        if self.is_lasting { start_blocker::sync() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,202 @@
+//! Takes the steps that [the machine](crate::machine::recovery) decides on. It decides nothing itself.
+
+use decant_libvirt::{Connection, Domain, State};
+
+use super::claim::is_claimed;
+use super::{aside_definition, stale_disks};
+use crate::definition::{self, Stamp};
+use crate::destination::fleeting;
+use crate::guest_state::lacks_variables;
+use crate::ledger::outcomes::{self, Kind, Outcome};
+use crate::ledger::{self, Entry, Fate, Ledger};
+use crate::machine::recovery::{Definition, Seen, Step, is_idle, next};
+use crate::workarounds::tpm_placeholder::is_placeholder;
+use crate::{Libvirt, find_qemu, read_status, start_blocker};
+
+type Trouble = Box<dyn std::error::Error + Send + Sync>;
+
+struct Runner<'a> {
+    libvirt: &'a Libvirt,
+    connection: Connection,
+    domain: Domain,
+}
+
+/// The caller holds the domain's lock in [`PASSES`](super::claim::PASSES).
+pub(super) fn pass(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
+    let mut ledger = ledger::read(domain.uuid)?;
+    let (is_blocked, is_expected) = (start_blocker::is_up(domain), fleeting::is_expected(domain));
+    if is_claimed(domain.uuid)
+        || is_idle(&ledger, Seen { is_blocked, is_expected, ..Seen::default() })
+    {
+        return Ok(());
+    }
+    let mut runner = Runner { libvirt, connection: libvirt.connect()?, domain: domain.clone() };
+    let (mut last, mut seen) = (None, runner.look(&ledger)?);
+    while let Some(step) = next(last, &ledger, seen) {
+        tracing::debug!(vm = runner.domain.name, ?step, ?seen, "a step of recovery");
+        if let Some(entry) = runner.take(step, &ledger, seen)? {
+            ledger::append(&runner.domain, entry)?;
+        }
+        ledger = ledger::read(domain.uuid)?;
+        (last, seen) = (Some(step), runner.look(&ledger)?);
+    }
+    Ok(())
+}
+
+impl Runner<'_> {
+    fn look(&mut self, ledger: &Ledger) -> Result<Seen, Trouble> {
+        let Self { connection, domain, .. } = self;
+        let all = connection.all_domains()?;
+        let own = all.iter().find(|known| known.uuid == domain.uuid);
+        let mut seen = Seen {
+            is_known: own.is_some(),
+            is_expected: fleeting::is_expected(domain),
+            ..Seen::default()
+        };
+        if let Some(own) = own {
+            domain.name.clone_from(&own.name);
+            seen.is_active = connection.is_active(domain)?;
+            seen.is_running = seen.is_active && connection.state(domain)? == State::Running;
+            seen.is_held = read_status(domain).is_ok_and(|status| {
+                status.contains("<domstatus state='paused'")
+                    || status.contains(" async='migration out'")
+            });
+        }
+        // The files of that name are a namesake's, if there is one.
+        if seen.is_known || all.iter().all(|other| other.name != domain.name) {
+            seen.is_blocked = start_blocker::is_up(domain);
+            let xml = own.map(|_| connection.definition(domain)).transpose()?.flatten();
+            seen.definition = match xml {
+                Some(xml) if is_placeholder(&xml) => Definition::Placeholder,
+                _ if seen.is_known && fleeting::is_fleeting(domain) => Definition::Fleeting,
+                None if Stamp::of(domain)? == Stamp::Absent => Definition::None,
+                _ => Definition::Lasting,
+            };
+        }
+        seen.lacks_variables = lacks_variables(&ledger.unwritten)?;
+        if let Some(leaving) = &ledger.departure {
+            let now = find_qemu(domain)?.and_then(|qemu| qemu.identity().ok());
+            seen.has_later_qemu =
+                leaving.qemu.as_ref().zip(now).is_some_and(|(then, now)| *then != now);
+            seen.has_just_completed = leaving.completed_in == Some(ledger::boot()?);
+        }
+        Ok(seen)
+    }
+
+    fn take(&mut self, step: Step, ledger: &Ledger, seen: Seen) -> Result<Option<Entry>, Trouble> {
+        let Self { libvirt, connection, domain } = self;
+        let leaving = ledger.departure.clone().unwrap_or_default();
+        let arrival = || ledger.arrival.as_ref().expect("such a step is due only for an arrival");
+        let set_state_aside =
+            || leaving.state.iter().try_for_each(|file| file.set_aside(libvirt, domain.uuid));
+        Ok(Some(match step {
+            Step::KeepFleeting if seen.is_known => {
+                return Ok(fleeting::make_lasting(domain).map(|()| None)?);
+            }
+            Step::KeepFleeting => return Ok(fleeting::forget_unknown(domain.uuid).map(|()| None)?),
+            Step::WithdrawFleeting => {
+                return Ok(fleeting::withdraw(connection, domain).map(|()| None)?);
+            }
+
+            Step::Reclaim => {
+                tracing::error!(vm = domain.name, "it was started on disks that it may have left");
+                Entry::TakenBack
+            }
+            Step::Undefine => {
+                let is_gone = definition::undefine_inactive(connection, domain, leaving.stamp)?;
+                Entry::DefinitionSettled { is_gone }
+            }
+            Step::KeepDefinition => {
+                if !seen.is_active && definition::is_unchanged(domain, leaving.stamp)? {
+                    definition::set_autostart(connection, domain, false)?;
+                }
+                Entry::DefinitionSettled { is_gone: false }
+            }
+            Step::LeaveToCaller => {
+                definition::sync()?;
+                set_state_aside().map(|()| Entry::LeftToCaller)?
+            }
+            Step::SetAsideDisks => {
+                let set_aside = |disk| stale_disks::set_aside(libvirt, disk, Some(domain.uuid));
+                Entry::DisksSetAside(leaving.disks.iter().map(set_aside).collect::<Result<_, _>>()?)
+            }
+            Step::SaveDefinition => {
+                Entry::DefinitionSaved(aside_definition::save(connection, domain)?)
+            }
+            Step::ClearOut => {
+                if let Some((saved, _)) = leaving.saved.as_ref().filter(|_| seen.is_known) {
+                    aside_definition::remove(connection, domain, saved)?;
+                }
+                set_state_aside().map(|()| Entry::ClearedOut)?
+            }
+            Step::PutBack => {
+                leaving.state.iter().try_for_each(|file| file.put_back())?;
+                let are_back =
+                    leaving.disks.iter().map(stale_disks::put_back).collect::<Result<_, _>>()?;
+                // An operator may have seen to it.
+                if let Some((saved, checkpoints)) =
+                    leaving.saved.as_ref().filter(|(saved, _)| saved.exists())
+                {
+                    aside_definition::put_back(connection, domain, (saved, checkpoints))?;
+                }
+                Entry::PutBack(are_back)
+            }
+
+            Step::NoteUnused => Entry::Unused,
+            Step::KeepWord => {
+                let kind =
+                    if arrival().brings_files { Kind::NeverRanOnFiles } else { Kind::NeverRan };
+                outcomes::keep(Outcome {
+                    id: arrival().id,
+                    peer: Some(arrival().source.clone()),
+                    kind,
+                })?;
+                Entry::Withdrawn
+            }
+            Step::EndDoubt => Entry::Kept,
+            Step::Retire => {
+                if !arrival().is_hosts_own {
+                    let title = "Its guest runs on another host; see `decant doctor`";
+                    aside_definition::retire(connection, domain, title)?;
+                }
+                Entry::Withdrawn
+            }
+            Step::RetireUnwritten => {
+                let title = "Its UEFI variables are not here; see `decant doctor`";
+                aside_definition::retire(connection, domain, title)
+                    .map(|()| Entry::VariablesSettled)?
+            }
+            Step::NoteWritten => Entry::VariablesSettled,
+
+            Step::AllowStarts => {
+                start_blocker::lower(&domain.name);
+                start_blocker::clear_flag(connection, domain);
+                // A blocker that came back at a power cut would bar the domain's autostart.
+                return Ok(start_blocker::sync().map(|()| None)?);
+            }
+            Step::RestoreAutostart => {
+                leaving
+                    .autostart
+                    .then(|| definition::set_autostart(connection, domain, true))
+                    .transpose()?;
+                Entry::DefinitionSettled { is_gone: false }
+            }
+            Step::FindMissing => {
+                let fates = leaving.disks.iter().map(|disk| match disk.is_missing {
+                    true => stale_disks::set_aside(libvirt, disk, None),
+                    false => Ok(Fate::Harmless),
+                });
+                Entry::DisksSetAside(fates.collect::<Result<_, _>>()?)
+            }
+            Step::Discard => {
+                for file in &ledger.spent {
+                    (!file.is_superseded)
+                        .then(|| file.set_aside(libvirt, domain.uuid))
+                        .transpose()?;
+                    (!file.is_spare).then(|| file.discard(domain.uuid)).transpose()?;
+                }
+                Entry::Discarded
+            }
+        }))
+    }
+}
