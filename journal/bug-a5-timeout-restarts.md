@@ -14,3 +14,7 @@
 So no rule of the destination's can end the first guest and spare the second, which `a_source_that_the_controller_hears_is_waited_for_past_the_timeout` demands. The wait ends once a controller leads again.
 
 **Tried.** A build in which each destination counts for itself, as it does under the proxy, ended that guest after 7 s. But it also killed a guest whose destination was only cut off from everyone for 13 s, with a timeout of 2 s, and which lives today. So it was not kept.
+
+**What would end it** is a second witness in the controller's place: another host's agent that probes the source's machine for the destination. The evidence would then be as strong as today's.
+That was worked out, and not built. An agent knows no host but its move's peer, so each order would have to name witnesses, and each agent would have to probe an address at a peer's word. A fleet of two hosts has none.
+The gain is only that a guest which is lost already is called so sooner, while no controller runs that could start it again.

@@ -55,6 +55,19 @@ Without the mend, `agent-stays-down.sh STOP` failed in only 3 of 5 runs, so the 
 A domain also stayed paused until its source's libvirtd was back. QEMU's monitor is free meanwhile, so the agent or its guard now resumes the guest there, and does the rest later (`libvirt/paused-without-libvirtd.sh`).
 Under a lock manager it runs without its leases until then. A libvirtd that is only frozen keeps the monitor: the same resume was run against one, and QEMU never greeted it. That is still open (`frozen`).
 
+## A second monitor, for a frozen libvirtd
+
+QEMU cannot be given a second QMP monitor while it runs, but its gdb stub has a human one. So a prototype started that stub by `gdbserver` (3.7 ms, and the guest runs on), raised the blocker, stopped the guest and saved its devices.
+With the QMP connection held and silent, `drive_del` and `cont` by the stub's `qRcmd` then resumed the guest, and QMP got its `RESUME` event. That was QEMU 10.0 under KVM. So C5's first half is no limit: a design can end it.
+
+It was not built, for what the same run showed. Whoever connects to the stub stops the guest and reads its RAM, and every domain's QEMU has the user that owns the socket. So it needs a socket that only root can reach, passed to QEMU as a descriptor, and rules for AppArmor and SELinux.
+Every move would pay for that, and open a debugger on a tenant's guest, to shorten a pause that ends when libvirtd is thawed or restarted. The call that libvirtd had been sent would also take effect at its thaw.
+
+## A thawed agent beside its guard
+
+The [simulator](one-ledger-one-machine.md) found that both could undo one pause side by side. Under a lock manager each suspends and resumes the guest to renew its leases, and the agent ended the guard between those two. The guest stayed paused for good.
+The guard now holds the RAM file's `flock` while it steps in. A domain's agent asks for that once it has its connection, and again before it calls the guest resumed.
+
 ## What is left is stock libvirt's too
 
 The guard has a cgroup of its own, so one `systemctl kill` or `freeze` no longer reaches both. It takes two kills, within one pause.

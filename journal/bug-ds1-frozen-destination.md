@@ -21,4 +21,7 @@ The destination also asks libvirtd for the domain's state as it loads the device
 
 A libvirtd that freezes after that answer still holds the guest up, since only it can tell whether Finish took effect. The guest is not lost.
 
+The scripts that first showed this take about 50 s a round, which looked like a slow recovery. It is their own freeze of 45 s or more, and they now run all their 25 rounds.
+In a timed round the guest ran again on its source 5.4 s after the freeze began, which is that timeout, and the destination was clear 40 ms after the thaw.
+
 **Tests.** `libvirt/state-is-no-proof.sh` has a relay cut the connection before Finish and then show the state, so nothing is raced. `libvirt/frozen-before-the-load.sh` needs the guest to run on while libvirtd is still frozen. All four cases fail on 4f8810de.

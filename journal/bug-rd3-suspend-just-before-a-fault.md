@@ -1,4 +1,4 @@
-# RD3. A suspend just before a fault of the source is undone
+# RD3. A suspend just before a fault of the source was undone
 
 **Found by** the tester who checked a record of requests against the promises.
 
@@ -6,12 +6,19 @@
 
 **Cause.** The agent learns of such a suspend only at its next poll ([A13](bug-a13-suspend-undone.md)). libvirt blames the pause on the migration, and resumes the guest when that fails.
 
-**A limit.** One fix was built and run, for a dead libvirtd. Before it resumed the guest by QEMU's own monitor, the agent noted a suspend if QEMU said `paused` and its migration `active`.
-The guest still ran, in 4 runs of 4. The agent has probably cut the stream by then, and QEMU also says `paused` of a stream that has failed in its own pause.
-No fix was tried for a dead agent: its relay goes with it, so libvirt resumes the guest at once.
+**Fix.** QEMU's own stream needs no `stop`, so a `stop` during it is a suspend's. Before Perform the source turns on QEMU's trace points for `stop`, `cont` and the stream's state.
+Their lines go to the domain's log by virtlogd, which outlives the agent and libvirtd. Whoever undoes the move reads them, be it the agent, its guard or the next agent, and suspends the guest again (`suspension.rs`).
+It turns them off before any suspend of its own. The guest may run from the stream's failure until then.
 
-Any fix only makes the instant shorter. libvirt answers the suspend before anyone else can hear of it, and records it as it does the migration's own pause.
-The one sign is a QEMU that is paused while its stream is active, and that lasts only as long as the stream. A second process could keep the relay open and watch for it, but may die with the agent.
-libvirt then resumes the guest by itself. Only whoever answers the call could note it first, and [that is libvirtd](bug-a13-suspend-undone.md).
+This was first called a limit: "only whoever answers the call could note it first, and that is libvirtd". But libvirtd answers by asking QEMU, and QEMU can take the note.
 
-**Test.** `proxy/suspend-before-a-fault.py libvirtd` and `agent` are expected to fail.
+| tried | result |
+| --- | --- |
+| Ask QEMU, before resuming it without libvirtd, whether it is `paused` with its stream `active`. | The guest still ran, in 4 runs of 4. The stream has been cut by then. |
+| One pattern for the trace points, `qmp_enter_????` | QEMU takes a name for a pattern only if it has a `*`. |
+| Take libvirt's `migrate_cancel` for the stream's failure | It sends none for a stream that has failed by itself. The failure is needed to tell libvirt's `cont` from an owner's. |
+| **`qmp_enter_stop`, `qmp_enter_cont` and `migrate_set_state`** | The guest ends paused after either death. |
+
+A QEMU that was built without the trace backend `log` writes nothing, and still has only the agent's poll. That is now part of [A13](bug-a13-suspend-undone.md).
+
+**Test.** `proxy/suspend-before-a-fault.py libvirtd` and `agent`.

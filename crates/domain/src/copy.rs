@@ -119,6 +119,15 @@ impl DomainCopy {
         Some(Record::load(&self.file).ok()??.side).filter(|it| *it != record.side)
     }
 
+    /// Whether a move's guard is stepping in, for which it locks the file.
+    pub fn is_locked_by_guard(&self) -> bool {
+        let Ok(file) = File::open(&self.file) else { return false };
+        let is_locked = matches!(file.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock));
+        // Closing would not do while a child that another thread is starting has a copy.
+        _ = file.unlock();
+        is_locked
+    }
+
     /// Nothing changes unless the record could be saved.
     pub fn change(&self, change: impl FnOnce(Record) -> Record) -> Result<(), Error> {
         let mut record = self.record.lock();

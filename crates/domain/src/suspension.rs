@@ -58,7 +58,9 @@ pub(crate) fn log_stops(
     domain: &Domain,
     is_on: bool,
 ) -> Result<(), Error> {
-    for (name, enable) in [(LOG_MARK, true), ("qmp_enter_????", is_on)] {
+    let points =
+        ["qmp_enter_stop", "qmp_enter_cont", "migrate_set_state"].map(|name| (name, is_on));
+    for (name, enable) in [(LOG_MARK, true)].into_iter().chain(points) {
         let trace = json!({ "name": name, "enable": enable, "ignore-unavailable": true });
         match connection.qmp(domain, "trace-event-set-state", trace) {
             Ok(_) | Err(Error::Monitor(_)) => {}
@@ -76,13 +78,22 @@ pub(crate) fn is_logged(domain: &Domain) -> bool {
 fn has_suspend(log: &[String]) -> bool {
     let is_mark = |line: &String| line.contains(LOG_MARK) || line.contains(": starting up ");
     let lines = log.rsplit(is_mark).next().unwrap_or_default().iter();
-    let word_of = |line: &String| {
-        ["_enter_stop", "_cancel", "_enter_cont"].into_iter().find(|word| line.contains(word))
+    let event_of = |line: &String| {
+        let words = [
+            ("_enter_stop", 's'),
+            ("state failed", 'f'),
+            ("state cancel", 'f'),
+            ("_enter_cont", 'c'),
+        ];
+        words.into_iter().find_map(|(word, event)| line.contains(word).then_some(event))
     };
-    let mut words = Vec::from_iter(lines.filter_map(word_of));
-    words.dedup_by(|next, last| next == last && *next == "_cancel");
-    // libvirt cancels a stream that has failed, and then resumes its guest.
-    !words.is_empty() && ["_enter_stop", "_cancel", "_enter_cont", "_cancel"].starts_with(&words)
+    let mut events = Vec::from_iter(lines.filter_map(event_of));
+    events.dedup_by(|next, last| (*next, *last) == ('f', 'f'));
+    // libvirt's own `cont` follows the stream's failure. A stop that comes after a `cont` alone is decant's.
+    matches!(
+        events[..],
+        ['s'] | ['s', 'f'] | ['s', 'f', 'c'] | ['s', 'f', 'c', 'f'] | ['s' | 'f', .., 's']
+    )
 }
 
 /// Marks the state of a guest that is to stay paused, in a way that QEMU and libvirt ignore.
@@ -103,13 +114,15 @@ mod tests {
 
     #[test]
     fn only_a_failed_stream_may_have_undone_a_logged_suspend() {
-        let (stop, cont, cancel) = ("qmp_enter_stop {}", "qmp_enter_cont {}", "migration_cancel");
+        let (stop, cont, failure) =
+            ("qmp_enter_stop {}", "qmp_enter_cont {}", "migrate_set_state new state failed");
         let shows =
             |lines: &[&str]| has_suspend(&Vec::from_iter(lines.iter().map(ToString::to_string)));
-        assert!(shows(&[cont, LOG_MARK, stop]) && shows(&[LOG_MARK, stop, cancel, cancel, cont]));
+        assert!(shows(&[cont, LOG_MARK, stop]) && shows(&[LOG_MARK, stop, failure, failure, cont]));
+        assert!(shows(&[LOG_MARK, failure, stop]) && !shows(&[LOG_MARK, cont, stop]));
         assert!(!shows(&[stop, LOG_MARK]), "it is of an earlier move");
         assert!(!shows(&[LOG_MARK, stop, cont]), "its owner has resumed it");
-        assert!(!shows(&[LOG_MARK, cancel, stop, cont]), "the stream was over");
-        assert!(!shows(&[LOG_MARK, stop, cancel, cont, stop, cont]));
+        assert!(!shows(&[LOG_MARK, failure, stop, cont]), "the stream was over");
+        assert!(!shows(&[LOG_MARK, stop, failure, cont, stop, cont]));
     }
 }

@@ -10,6 +10,8 @@
 //! 3. It asks for the resume only while the VMM serves it, and the marker is still its own. So it leaves
 //!    no request behind.
 //!
+//! While it steps in, it has an `flock` on the RAM file. A domain's agent that wakes meanwhile waits for that.
+//!
 //! On a kernel whose write faults wait for the agent, it also stands in for that (`stand_in.rs`). And it
 //! ends a silent agent's job in libvirt, if the guest panics or reboots in precopy.
 
@@ -226,6 +228,7 @@ impl Orders {
         if !marker::take_back(&self.ram, self.epoch, absence)? {
             return self.abandon_mirror(find_domain);
         }
+        let _at_work = marker::lock(&self.ram)?;
         let agent = Process::with_identity(&self.agent)?.filter(|_| absence == Absence::Silent);
         agent.iter().try_for_each(|it| self.whereabouts.cut_relay(it))?;
         if let Err(error) = self.whereabouts.prepare_resume(&self.ram, find_domain) {

@@ -49,10 +49,16 @@ pub fn is_in_precopy(ram: &Path, epoch: u64) -> bool {
     read(ram) == Some(Marker { epoch, step: Step::Source(Source::Precopy) })
 }
 
-/// A compare-and-swap, under `flock`. It never waits, since whoever has the lock may be frozen.
-fn swap(ram: &Path, epoch: u64, allows: impl Fn(Step) -> bool, to: Source) -> io::Result<bool> {
+/// Takes the file's `flock`. It never waits, since whoever has that may be frozen.
+pub fn lock(ram: &Path) -> io::Result<File> {
     let file = File::open(ram)?;
     file.try_lock()?;
+    Ok(file)
+}
+
+/// A compare-and-swap, under that lock.
+fn swap(ram: &Path, epoch: u64, allows: impl Fn(Step) -> bool, to: Source) -> io::Result<bool> {
+    let file = lock(ram)?;
     let swapped = match read(ram) {
         Some(found) if found.epoch == epoch && allows(found.step) => {
             set(ram, Marker { epoch, step: Step::Source(to) }).map(|()| true)

@@ -78,8 +78,8 @@ pub enum Sabotage {
     OldRecordTrusted,
     /// DS1: a destination takes a QEMU that libvirt is ending for one whose guest has run.
     StateProvesRun,
-    /// SS1: a source relies on an examination of another QEMU than the one under its job.
-    AnyQemuPasses,
+    /// SS1: a source examines a domain before it opens the job, and does not ask whether the QEMU is the same.
+    LooksBeforeLock,
     /// SO7: a destination in doubt lets anyone start the domain.
     DoubtAllowsStarts,
     /// The guest of `make page-soak` has its pages read while its disk may still be writing them.

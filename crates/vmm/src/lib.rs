@@ -86,6 +86,17 @@ pub enum Interruption {
     Guest(String),
 }
 
+/// What a destination's VMM that has been killed can tell of its guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PostMortem {
+    /// There is proof that it never ran there, so its source may resume it.
+    NeverRan,
+    /// [`Vmm::resume`] has not let it run, and nothing tells whether someone else has.
+    Untraced,
+    /// It was that host's.
+    MayHaveRun,
+}
+
 /// Where a VMM keeps its guest's RAM.
 #[derive(Clone, Copy, Debug)]
 pub struct Attachment<'a> {
@@ -220,19 +231,14 @@ pub trait Vmm: Send + Sync {
     /// Whether the guest has ever run in this process.
     fn has_run(&self) -> Result<bool, Error>;
 
-    /// Whether the process has ended, and provably never ran the guest. It is binding, and never blocks.
-    fn never_ran(&self) -> bool {
-        false
+    /// After [`Self::kill`] on a destination: whether its guest has run. It is binding, and never blocks.
+    fn post_mortem(&self) -> PostMortem {
+        PostMortem::MayHaveRun
     }
 
     /// On a source whose guest stays: does what must not wait for [a turn](Self::await_turn).
     fn prepare_resume(&self) -> Result<(), Error> {
         Ok(())
-    }
-
-    /// Whether the process has ended before [`Self::resume`] let the guest run, and someone else may have.
-    fn is_untraced(&self) -> bool {
-        false
     }
 
     /// Whether someone has paused the guest in precopy, to force its move through. It never blocks.

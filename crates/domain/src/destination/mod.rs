@@ -2,7 +2,7 @@
 //!
 //! Until Finish, libvirt destroys the waiting QEMU if the agent or libvirtd dies. That must not cost
 //! the VM, even after the commit. So Finish leaves the guest paused, and a QEMU that ends before the
-//! resume may be proven to have [never run](Vmm::never_ran) it: [the machine](crate::machine::destination) decides that.
+//! resume may be proven to have [never run](PostMortem::NeverRan) it: [the machine](crate::machine::destination) decides that.
 //!
 //! The source removes its own definition on hearing `Completed`, which waits for this one's sync.
 
@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Flash, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
-use decant_vmm::{Attachment, Error, Invitation, Service, Throttle, Vmm};
+use decant_vmm::{Attachment, Error, Invitation, PostMortem, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
 use self::define::Definer;
@@ -263,12 +263,8 @@ impl Vmm for Arrival {
         Ok(self.ledger().may_have_run)
     }
 
-    fn never_ran(&self) -> bool {
-        self.ledger().never_ran(self.copy.is_alive())
-    }
-
-    fn is_untraced(&self) -> bool {
-        self.ledger().is_untraced(self.copy.is_alive())
+    fn post_mortem(&self) -> PostMortem {
+        self.ledger().post_mortem(self.copy.is_alive())
     }
 
     fn has_shut_down(&self) -> bool {

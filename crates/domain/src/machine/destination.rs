@@ -55,7 +55,7 @@ pub(crate) enum Goal {
     Resume,
     /// The guest has all its pages, or has shut down.
     Define,
-    /// The move has failed. Afterwards the ledger says whether the guest [never ran](Ledger::never_ran).
+    /// The move has failed. Afterwards the ledger says whether the guest [never ran](Ledger::post_mortem).
     Kill,
     /// The engine has finished with the domain.
     Conclude(End),

@@ -1,5 +1,7 @@
 //! What a host has recorded of a move, as the machine sees it.
 
+use decant_vmm::PostMortem;
+
 /// A destination's record. It outlives the agent, and not the host's power.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Ledger {
@@ -44,13 +46,12 @@ impl Ledger {
         }
     }
 
-    /// Once QEMU has been killed: whether the source may resume its copy.
-    pub fn never_ran(self, is_alive: bool) -> bool {
-        !is_alive && !self.may_have_run && !self.has_finish_begun
-    }
-
-    /// Once QEMU has been killed: whether nothing tells either way. So it is if QEMU has yet to die of that.
-    pub fn is_untraced(self, is_alive: bool) -> bool {
-        !self.may_have_run && !self.never_ran(is_alive)
+    /// Once QEMU has been killed. Nothing is proven if it has yet to die of that.
+    pub fn post_mortem(self, is_alive: bool) -> PostMortem {
+        match self {
+            Self { may_have_run: true, .. } => PostMortem::MayHaveRun,
+            Self { has_finish_begun: false, .. } if !is_alive => PostMortem::NeverRan,
+            _ => PostMortem::Untraced,
+        }
     }
 }

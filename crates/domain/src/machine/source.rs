@@ -247,6 +247,8 @@ pub(crate) enum Question {
     /// Keeps libvirt from writing the definition, and says whether that is the stamped one.
     LockDefinition,
     IsAutostartOn,
+    /// Whether libvirt says so, though the link is gone. It is asked only then.
+    LacksAutostartLink,
     /// Whether libvirtd's status file blames a pause on the migration.
     IsPausedUnderJob,
     /// Whether that file shows the guest paused as a move leaves it.
@@ -259,6 +261,8 @@ pub(crate) enum Question {
     IsForcedByCaller,
     /// As [`Facts::is_left_to_libvirt`], with all that has happened before this call.
     HasStoppedItself,
+    /// Whether this is an agent that has stood still, and its move's guard is resuming the guest.
+    IsGuardAtWork,
     /// Whether the move's guard has recorded that it has given the guest back.
     HasGuardResumed,
     /// Whether this agent is waiting for Perform.
@@ -315,6 +319,8 @@ pub(crate) enum Refusal {
     RanSinceStream,
     #[error("its QEMU has outlived a kill")]
     Unkilled,
+    #[error("its move's guard is still at work")]
+    GuardAtWork,
     #[error("it is still paused")]
     Paused,
     #[error("libvirt's state for it is {0:?}")]
@@ -338,7 +344,7 @@ pub(crate) fn next(goal: Goal, turns: &[Turn]) -> Next {
     let mut attempt = Attempt { turns, turn: 0 };
     let outcome = match goal {
         Goal::Begin => attempt.begin(),
-        Goal::Abandon => attempt.call(Call::Lock).and_then(|()| attempt.cancel()),
+        Goal::Abandon => attempt.call(Call::Lock).and_then(|()| attempt.cancel().map(drop)),
         Goal::Send => attempt.send(),
         Goal::Mind => attempt.mind(),
         Goal::Pause => attempt.pause(),
@@ -385,6 +391,10 @@ impl Deref for Attempt<'_> {
 /// Until the guest may run elsewhere.
 impl Attempt<'_> {
     fn begin(&mut self) -> Flow {
+        if is_planted(Sabotage::LooksBeforeLock) {
+            self.calls([Call::Examine, Call::Begin, Call::Watch])?;
+            return self.call(Call::Track);
+        }
         self.call(Call::Begin)?;
         catch(self.look_under_job())?.or_else(|failure| {
             self.cancel()?;
@@ -395,8 +405,7 @@ impl Attempt<'_> {
     fn look_under_job(&mut self) -> Flow {
         self.call(Call::Watch)?;
         self.call(Call::Examine)?;
-        let is_same = self.ask(Question::IsExaminedQemu)?;
-        require(is_same || is_planted(Sabotage::AnyQemuPasses), Refusal::Restarted)?;
+        require(self.ask(Question::IsExaminedQemu)?, Refusal::Restarted)?;
         // libvirt's own migration may have left them inactive. To hand them over then aborts an old QEMU.
         if self.ledger.stays_paused {
             self.call(Call::Activate)?;
@@ -409,11 +418,16 @@ impl Attempt<'_> {
         require(self.job == Job::Open, Refusal::JobEnded)?;
         self.call(Call::ReadyStream)?;
         let is_late = self.ask(Question::MustBlockLate)?;
-        self.record(Pause::Asked)?;
+        // From here on a pause may be the stream's own, and only QEMU's log tells a suspend from that.
+        self.call(Call::LogStops(true))?;
+        if self.is_suspended_under_job()? {
+            self.note_suspend()?;
+        }
+        self.record_under_job(Pause::Asked, Pause::None)?;
         if !is_late {
             self.call(Call::BlockResume { is_late })?;
         }
-        self.calls([Call::LogStops(true), Call::KeepJob])?;
+        self.call(Call::KeepJob)?;
         if let Err(failure) = catch(self.call(Call::Perform))? {
             // libvirt has ended the job, so a cancel could only end someone else's.
             self.call(Call::HangUp)?;
@@ -457,7 +471,7 @@ impl Attempt<'_> {
         self.call(Call::Record(Entry::Stamped(true)))?;
         // The job outlives this agent from here on, so a later one must know to end it.
         if self.ledger.pause == Pause::None {
-            self.record(Pause::Asked)?;
+            self.record_under_job(Pause::Asked, Pause::None)?;
             self.call(Call::KeepJob)?;
         }
         self.calls([Call::RemoveAutostart, Call::BlockStart])?;
@@ -486,11 +500,15 @@ impl Attempt<'_> {
         self.calls([Call::Lock, Call::FinishMirror])?;
         require(self.job == Job::Open, Refusal::JobEnded)?;
         self.call(Call::SaveDevices)?;
-        self.record(Pause::Saved)?;
-        // The move's guard ends the job before it reads the record. If it has, the guest may be running
-        // here, and this state goes nowhere.
+        self.record_under_job(Pause::Saved, Pause::Asked)
+    }
+
+    /// The move's guard ends the job before it reads the record. If it has, the guest may be running here, and
+    /// the entry is taken back.
+    fn record_under_job(&mut self, pause: Pause, before: Pause) -> Flow {
+        self.record(pause)?;
         if self.job != Job::Open {
-            self.record(Pause::Asked)?;
+            self.record(before)?;
             return Err(Next::Refused(Refusal::JobEnded));
         }
         Ok(())
@@ -617,12 +635,21 @@ impl Attempt<'_> {
     }
 
     fn hand_back(&mut self) -> Flow {
-        let resumed = self.stay().and_then(|()| self.undo_force());
+        let resumed =
+            self.stay().and_then(|()| self.undo_force()).and_then(|()| self.undo_late_steps());
         let resumed = catch(resumed.and_then(|()| self.call(Call::StopSampling)))?;
         if self.is_alive {
             resumed?;
         }
         self.call(Call::ForgetMove)
+    }
+
+    /// An agent that has stood still may take one more step of its pause after its guard has undone them all.
+    fn undo_late_steps(&mut self) -> Flow {
+        if self.ledger.autostart && self.ask(Question::LacksAutostartLink)? {
+            self.call(Call::RestoreAutostart { by_link: true })?;
+        }
+        self.record(Pause::None)
     }
 
     /// If the job had gone with its agent, libvirt has taken the caller's suspend for any user's.
@@ -636,7 +663,18 @@ impl Attempt<'_> {
         Ok(())
     }
 
+    /// The engine ends the guard next, which must not leave that half way.
     fn stay(&mut self) -> Flow {
+        self.undo_move().and_then(|()| self.yield_to_guard())
+    }
+
+    /// Two that undo a pause side by side could leave the guest paused. A guard that comes after this question
+    /// first cuts the agent's connection.
+    fn yield_to_guard(&mut self) -> Flow {
+        require(!self.ask(Question::IsGuardAtWork)?, Refusal::GuardAtWork)
+    }
+
+    fn undo_move(&mut self) -> Flow {
         self.call(Call::CutMirror)?;
         while !self.ask(Question::TryLock)? {
             if self.ledger.is_streamed && self.ledger.pause == Pause::Asked {
@@ -647,7 +685,9 @@ impl Attempt<'_> {
             if self.is_suspended_under_job()? {
                 self.note_suspend()?;
             }
-            self.cancel()?;
+            if self.cancel()? {
+                self.call(Call::Record(Entry::Suspended(false)))?;
+            }
             require(self.is_alive, Refusal::Exited)?;
             // Someone may have paused it to force the move through, under a job that was then lost.
             if !self.is_suspended_under_job()? && !self.ledger.is_suspended {
@@ -658,24 +698,27 @@ impl Attempt<'_> {
             _ = catch(self.resume_without_libvirtd())?;
             return Err(failure);
         }
+        self.yield_to_guard()?;
         let undone = catch(self.undo_pause())?;
         self.call(Call::HangUp).and(undone)
     }
 
     /// Ends a job that has paused nothing. To hang up would end it too, but only when libvirtd notices, and
     /// until then libvirt refuses any other migration of the domain.
-    fn cancel(&mut self) -> Flow {
+    /// Says whether it has put a suspended guest back as its owner wants it.
+    fn cancel(&mut self) -> Flow<bool> {
         // Once QEMU has ended, the domain's job may be another client's, for a later QEMU.
         let is_own = self.job == Job::Open && self.is_alive && self.ledger.pause == Pause::None;
+        let mut has_suspended = false;
         if is_own && !self.ask(Question::HasStoppedItself)? {
             let is_suspended =
                 self.ask(Question::IsPausedUnderJob)? && !self.ask(Question::IsForced)?;
             // libvirt resumes a guest that was suspended under the job, so that one is paused again.
-            if catch(self.call(Call::Cancel))?.is_ok() && is_suspended {
-                _ = catch(self.call(Call::Suspend))?;
-            }
+            has_suspended = catch(self.call(Call::Cancel))?.is_ok()
+                && is_suspended
+                && catch(self.call(Call::Suspend))?.is_ok();
         }
-        self.call(Call::HangUp)
+        self.call(Call::HangUp).map(|()| has_suspended)
     }
 
     fn undo_pause(&mut self) -> Flow {
@@ -738,7 +781,8 @@ impl Attempt<'_> {
         self.call(if self.job == Job::Open { Call::Cancel } else { Call::ReleaseJob })?;
         // A cancel resumes only a guest that ran at Begin, and keeps quiet if it cannot.
         let Ledger { stays_paused, is_suspended, .. } = self.ledger;
-        match self.state()? {
+        let state = self.state()?;
+        match state {
             _ if stays_paused => self.call(Call::Activate)?,
             State::Paused(User) if is_suspended => self.call(Call::Activate)?,
             // A libvirtd that died during Suspend leaves its successor to blame a user for the pause.
@@ -746,10 +790,10 @@ impl Attempt<'_> {
             State::Asleep => self.call(Call::Wake)?,
             // The guest runs, or has stopped for a reason of its own.
             State::Running | State::Crashed | State::Paused(IoError | Other(_)) => {}
-            state => return Err(Next::Refused(Refusal::Unsettled(state))),
+            _ => return Err(Next::Refused(Refusal::Unsettled(state))),
         }
-        // Only a resume makes libvirt forget that it has blamed the pause on the move.
-        if is_suspended { self.call(Call::Suspend) } else { Ok(()) }
+        // Only a resume makes libvirt forget that it has blamed the pause on the move. It suspends no sleeper.
+        if is_suspended && state != State::Asleep { self.call(Call::Suspend) } else { Ok(()) }
     }
 
     /// The next libvirtd finds the guest running. The rest of [`Self::undo_pause`] must still follow.

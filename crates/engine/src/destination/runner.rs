@@ -206,17 +206,18 @@ impl Runner {
                 let this = self.this.clone();
                 self.call_vmm("kill", move |guest| {
                     guest.vmm.kill();
-                    if guest.vmm.is_untraced() {
-                        return Ok(Input::Untraced);
-                    }
-                    if !guest.vmm.never_ran() && guest.vmm.has_shut_down() {
+                    let never_ran = match guest.vmm.post_mortem() {
+                        decant_vmm::PostMortem::Untraced => return Ok(Input::Untraced),
+                        found => found == decant_vmm::PostMortem::NeverRan,
+                    };
+                    if !never_ran && guest.vmm.has_shut_down() {
                         match guest.vmm.why_ended() {
                             Some(why) => this.warn(decant_api::WarningKind::GuestShutDown, &why),
                             None => drop(this.note_shutdown(guest)),
                         }
                         return this.define(guest, || true).map(Input::ShutDown);
                     }
-                    Ok(Input::Killed { never_ran: guest.vmm.never_ran() })
+                    Ok(Input::Killed { never_ran })
                 });
             }
             Action::RestoreGuest => {

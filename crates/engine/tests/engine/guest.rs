@@ -289,8 +289,11 @@ impl Vmm for Puppet {
         Ok(self.has_run.load(SeqCst))
     }
 
-    fn never_ran(&self) -> bool {
-        self.keeps_proof.load(SeqCst) && !self.is_alive() && !self.has_run.load(SeqCst)
+    fn post_mortem(&self) -> decant_vmm::PostMortem {
+        match self.keeps_proof.load(SeqCst) && !self.is_alive() && !self.has_run.load(SeqCst) {
+            true => decant_vmm::PostMortem::NeverRan,
+            false => decant_vmm::PostMortem::MayHaveRun,
+        }
     }
 
     fn is_suspended(&self) -> bool {

@@ -1,241 +1,496 @@
-//! One seed's move, from its commit on: the agent that runs the machine, the engine that gives it goals, the
-//! source, the operator, and the faults.
+//! One seed's move: both hosts, the wire between them, the operator, the faults, and the [`Promise`]s.
 
-use std::fmt::Write;
-use std::ops::ControlFlow::{Break, Continue};
+use decant_core::source::Input as ToEngine;
+use decant_core::{Carrier, Cause, destination};
+use decant_libvirt::State;
+use decant_protocol::handover::destination::Step as Arrival;
+use decant_protocol::handover::source::Step;
+use decant_protocol::message::{ToDestination, ToSource};
 
-use decant_libvirt::{PauseReason, State};
-use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-
-use super::host::{Command, Definition, Events, Host, Late, Libvirtd, Qemu};
-use super::{Promise, Tamper};
+use super::arriving::{Definition, Qemu};
+use super::destination::{Destination, TELLING_STATES};
+use super::dice::{Dice, Libvirtd};
+use super::leaving::{Guest, Stream};
+use super::source::{Listed, Source};
+use super::{Command, Promise, Tamper};
 use crate::End;
-use crate::machine::destination::{Answer, Call, Facts, Goal, Outcome, Step, next};
-use crate::machine::{Ending, Fault, Ledger};
+use crate::machine::Ending;
+use crate::machine::destination::Step::Weigh;
+use crate::machine::source::{Call, Goal, Next};
+use crate::record::Pause;
 
 /// How many turns a move may take once the faults have ended.
-const CALM_TURNS: u32 = 1000;
+const CALM_TURNS: u32 = 10_000;
 
-/// What libvirt may call a domain whatever it is doing.
-const IDLE_STATES: [State; 8] = [
-    State::ShuttingDown,
-    State::Unknown(0),
-    State::Unknown(8),
-    State::ShutOff { has_migrated: false },
-    State::Paused(PauseReason::Migration),
-    State::Paused(PauseReason::StartingUp),
-    State::Paused(PauseReason::ApiError),
-    State::Paused(PauseReason::Other(0)),
-];
-
-/// The rest. These it may say falsely only of a domain that was never sent its Finish.
-const TELLING_STATES: [State; 5] = [
-    State::Running,
-    State::Asleep,
-    State::Crashed,
-    State::Paused(PauseReason::IoError),
-    State::Paused(PauseReason::User),
-];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Source {
-    /// It has committed, and has yet to hear how the move has ended.
-    Waiting,
-    Held,
-    Resumed,
-    Discarded,
-}
-
-/// What the engine has recorded. It outlives the agent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Engine {
-    Running,
-    Over(End),
-    Concluded,
-}
-
-/// One attempt at a goal, on a thread of its own.
-#[derive(Clone, Copy, Debug)]
-struct Attempt {
-    goal: Goal,
-    step: Step,
-    /// `None` while the step's call has yet to be made.
-    answer: Option<Answer>,
-    /// Whether a tenant had suspended the guest before it began, and the seal shows that.
-    must_not_resume: bool,
-}
-
-/// What is lost with an agent.
-#[derive(Debug, Default)]
-struct Agent {
-    attempts: Vec<Attempt>,
-    has_job: bool,
-    has_all_events: bool,
-    refusals: u32,
-    has_offered: bool,
-    is_killing: bool,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Line {
-    Call(Goal, Step, Answer),
-    Ended(Goal, Outcome),
-    Tenant(Command),
-    Source(Source),
-    Other(&'static str),
-}
+/// The kinds of trouble on each host.
+const KINDS: usize = 5;
 
 pub struct World {
-    rng: SmallRng,
-    tamper: Tamper,
-    host: Host,
-    ledger: Ledger,
-    agent: Option<Agent>,
-    engine: Engine,
-    source: Source,
-    /// One call in this many fails, until the faults end.
-    call_odds: Option<u32>,
-    /// Whether the last release has prepared the move, and so has raised no blocker.
-    is_inherited: bool,
-    is_job_kept: bool,
-    was_finish_sent: bool,
-    has_passed_checks: bool,
-    has_lost_power: bool,
-    was_refused: bool,
-    is_whole: bool,
-    has_disks: bool,
-    /// Whether anything has happened that can cost the agent its events.
-    has_had_fault: bool,
-    story: Vec<Line>,
+    pub dice: Dice,
+    pub source: Source,
+    pub destination: Destination,
+    /// While this is set, no process comes back.
+    pub is_outage: bool,
+    is_connected: bool,
+    /// Whether the destination's agent still has the source's session.
+    has_session: bool,
+    /// Whether the guest is its source's again, by the engine's word or an operator's.
+    is_taken_back: bool,
+    /// Whether root has removed the resume blocker, which is outside the fault model.
+    is_sabotaged: bool,
+    /// Whether a suspend has fallen where nothing can show it: see docs/promises.md.
+    is_suspend_unseen: bool,
+    /// Whether it has fallen among the steps just before the engine's pause, so that a fault there hides it.
+    is_suspend_at_risk: bool,
+    /// Whether a tenant has resumed a suspended guest while its failed move was being undone.
+    is_resume_unseen: bool,
+    /// Whether the guard has stepped in for a frozen agent, which writes its stale record once it is thawed.
+    was_stood_in_for: bool,
+    /// Whether the guard or libvirtd has died after that. A suspend or the autostart can then be lost.
+    has_second_death: bool,
 }
 
 impl World {
     pub fn new(seed: u64, tamper: Tamper) -> Self {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let ledger = Ledger {
-            stays_paused: rng.random_ratio(1, 5),
-            is_sealed: rng.random_ratio(4, 5),
-            ..Ledger::default()
-        };
-        let is_inherited = rng.random_ratio(1, 5);
+        let mut dice = Dice::new(seed);
+        let (carrier, stays_paused) =
+            (dice.pick(&[Carrier::Engine, Carrier::Qemu]), dice.one_in(5));
+        Self::of(dice, carrier, stays_paused, tamper)
+    }
+
+    pub fn of(mut dice: Dice, carrier: Carrier, stays_paused: bool, tamper: Tamper) -> Self {
         Self {
-            call_odds: [None, Some(4), Some(12), Some(40)].choose(&mut rng).copied().flatten(),
-            rng,
-            tamper,
-            host: Host::loaded(ledger.is_sealed, !is_inherited),
-            ledger,
-            agent: Some(Agent { has_job: true, has_all_events: true, ..Agent::default() }),
-            engine: Engine::Running,
-            source: Source::Waiting,
-            is_inherited,
-            is_job_kept: false,
-            was_finish_sent: false,
-            has_passed_checks: false,
-            has_lost_power: false,
-            was_refused: false,
-            is_whole: false,
-            has_disks: true,
-            has_had_fault: false,
-            story: Vec::new(),
+            source: Source::new(&mut dice, carrier == Carrier::Qemu, stays_paused),
+            destination: Destination::new(&mut dice, carrier, stays_paused, tamper),
+            dice,
+            is_outage: false,
+            is_connected: false,
+            has_session: true,
+            is_taken_back: false,
+            is_sabotaged: false,
+            is_suspend_unseen: false,
+            is_suspend_at_risk: false,
+            is_resume_unseen: false,
+            was_stood_in_for: false,
+            has_second_death: false,
         }
     }
 
     pub fn run(&mut self) -> Result<(), Promise> {
-        self.begin(Goal::Resume);
-        // Each seed leaves some kinds of trouble out, or the worst would hide the rest.
-        let weights: [u32; 5] = [(); _].map(|()| *[0, 0, 1, 3, 8].choose(&mut self.rng).unwrap());
-        for _ in 0..self.rng.random_range(10..300) {
-            match self.rng.random_range(0..5) {
-                kind if self.rng.random_ratio(weights[kind], 16) => self.trouble(kind),
-                _ => self.turn()?,
+        // Early trouble ends a move, so most seeds are spared that. Each also leaves some kinds out, or the
+        // worst would hide the rest.
+        let (first, quiet_turns) = (self.dice.below(4), self.dice.below(300));
+        for turn in 0..CALM_TURNS as usize {
+            let has_come = match first {
+                0 => turn >= quiet_turns / 8,
+                1 => turn >= quiet_turns,
+                2 => self.source.host.was_saved,
+                _ => self.destination.step == Arrival::Running,
+            };
+            if has_come {
+                break;
+            }
+            self.turn()?;
+        }
+        let hosts = self.dice.pick(&[[1, 0], [0, 1], [1, 1]]);
+        let weights: [_; 2 * KINDS] =
+            std::array::from_fn(|kind| hosts[kind / KINDS] * self.dice.pick(&[0, 0, 1, 3, 8]));
+        self.dice.call_odds = self.dice.pick(&[None, None, Some(4), Some(12), Some(40)]);
+        for _ in 0..10 + self.dice.below(600) {
+            match self.dice.below(2 * KINDS) {
+                kind if self.dice.below(32) >= weights[kind] => self.turn()?,
+                kind if kind < KINDS => self.trouble_source(kind),
+                kind => self.trouble_destination(kind - KINDS),
             }
             self.check()?;
         }
-        self.call_odds = None;
+        self.calm()
+    }
+
+    /// No more goes wrong, until the move is over.
+    pub fn calm(&mut self) -> Result<(), Promise> {
+        self.dice.call_odds = None;
         for _ in 0..CALM_TURNS {
-            self.host.revive_libvirtd();
             self.turn()?;
-            self.check()?;
-            if self.engine == Engine::Concluded && self.source != Source::Held {
+            let Self { source, destination, .. } = self;
+            let is_over = matches!(source.listed, Listed::Unstarted | Listed::Concluded(_));
+            if is_over
+                && destination.is_concluded
+                && source.host.is_up()
+                && destination.host.is_up()
+            {
                 return self.check_end();
             }
         }
         Err(Promise::Progress)
     }
 
-    pub fn story(&self) -> String {
-        let mut story = String::new();
-        for line in &self.story {
-            _ = match line {
-                Line::Call(goal, step, answer) => writeln!(story, "{goal:?}: {step:?}, {answer:?}"),
-                Line::Ended(goal, outcome) => writeln!(story, "{goal:?} ends: {outcome:?}"),
-                Line::Tenant(command) => writeln!(story, "  a tenant says {command:?}"),
-                Line::Source(source) => writeln!(story, "  the source is {source:?}"),
-                Line::Other(words) => writeln!(story, "  {words}"),
-            };
+    /// Something happens that would with no fault too.
+    pub fn turn(&mut self) -> Result<(), Promise> {
+        match self.dice.below(32) {
+            0..12 => self.source.turn(&mut self.dice),
+            12..24 => self.destination.turn(&mut self.dice)?,
+            24..30 => self.pass_messages(),
+            _ if self.is_outage => {}
+            30 => self.heal(),
+            _ => self.operate(),
         }
-        format!("{story}{:?}\n{:?}", self.host, self.ledger)
+        self.check()
     }
 
-    pub fn steps_taken(&self) -> impl Iterator<Item = Step> {
-        let step = |line: &Line| if let Line::Call(_, step, _) = line { Some(*step) } else { None };
-        self.story.iter().filter_map(step)
-    }
-
-    fn check(&self) -> Result<(), Promise> {
-        match self.source {
-            Source::Resumed if self.host.is_used => Err(Promise::OneCopy),
-            Source::Held if !self.has_had_fault => Err(Promise::NoNeedlessDoubt),
-            _ => Ok(()),
-        }
+    fn check(&mut self) -> Result<(), Promise> {
+        let Self { source, destination, .. } = self;
+        let (here, is_used) = (&source.host, destination.host.is_used);
+        self.is_taken_back |= source.marker == Some(Step::Stayed);
+        self.was_stood_in_for |=
+            source.agent.is_some() && source.guard.iter().any(|guard| !guard.attempts.is_empty());
+        let has_left = matches!(source.marker, Some(Step::Committed | Step::InDoubt))
+            && !self.is_taken_back
+            && source.is_alive();
+        let is_open =
+            here.definition.is_some() && (here.has_autostart_link || !here.is_start_blocked);
+        let would_abort = here.version == 0 && !here.has_disks && !here.is_anchored;
+        let is_discarded = matches!(source.marker, Some(Step::Completed | Step::Lost));
+        [
+            (
+                is_used && (self.is_taken_back || here.has_run_since_save && !self.is_sabotaged),
+                Promise::OneCopy,
+            ),
+            (has_left && is_open, Promise::Barred),
+            (source.is_alive() && would_abort && here.guest == Guest::Paused, Promise::Barred),
+            (is_used && here.has_other_disks, Promise::ProvenDisks),
+            (
+                is_discarded && source.is_alive() && !is_used && !destination.has_passed_checks,
+                Promise::NoLostGuest,
+            ),
+            (source.listed == Listed::Held && !self.dice.has_had_fault, Promise::NoNeedlessDoubt),
+            (here.is_edited && here.definition.is_none(), Promise::Defined),
+        ]
+        .into_iter()
+        .try_for_each(|(is_broken, promise)| if is_broken { Err(promise) } else { Ok(()) })
     }
 
     /// A tenant tries one more start, and nothing may be left half done.
     fn check_end(&mut self) -> Result<(), Promise> {
-        self.host.obey(Command::Start);
+        self.source.host.work();
+        self.destination.host.obey(Command::Start);
         self.check()?;
-        let host = &self.host;
-        let is_whole_here = self.ledger.is_settled && host.is_alive();
-        let is_defined = host.definition == Definition::Lasting && self.has_disks;
-        if host.is_used
-            && !is_defined
-            && !self.has_lost_power
-            && host.ending() != Some(Ending::Migrated)
-        {
-            return Err(Promise::Defined);
-        }
+        let Self { source, destination, .. } = self;
+        let (here, there, ledger) = (&source.host, &destination.host, destination.ledger);
+        let is_defined_there = there.definition == Definition::Lasting && destination.has_disks;
+        let needs_definition = there.is_used
+            && !destination.has_lost_power
+            && there.ending() != Some(Ending::Migrated);
+        let has_left = source.listed == Listed::Concluded(End::Gone);
+        let keeps_definition =
+            here.is_edited || here.qemu.is_some() || source.record.ledger.keeps_definition;
+
         // A refused resume that went unrecorded leaves just what a tenant's resume and suspend do.
-        let looks_suspended = self.was_refused && self.ledger.is_sealed;
-        let may_be_paused = self.ledger.stays_paused || host.is_used || looks_suspended;
-        let is_stuck = match host.qemu {
+        let looks_suspended = destination.was_refused && ledger.is_sealed;
+        let is_stuck_there = match there.qemu {
             Qemu::Incoming => true,
-            Qemu::Paused => !may_be_paused,
+            Qemu::Paused => {
+                !(here.is_suspended || ledger.stays_paused || there.is_used || looks_suspended)
+            }
             _ => false,
         };
-        let is_barred = is_whole_here && host.is_blocked;
-        if is_stuck || is_barred || self.source == Source::Waiting {
-            return Err(Promise::Progress);
-        }
-        Ok(())
+        let is_barred_there = ledger.is_settled && there.is_alive() && there.is_blocked;
+
+        let stays = source.is_alive();
+        let is_stuck_here = match here.guest {
+            Guest::Running | Guest::Asleep => false,
+            Guest::Paused | Guest::Sent => {
+                !here.is_suspended && !source.is_forced_late && !self.is_resume_unseen
+            }
+            Guest::Panicked => here.state != State::Crashed,
+            Guest::SentAsleep | Guest::Stuck => true,
+        };
+        let is_barred_here = here.blocker.is_some() || here.is_anchored || here.is_start_blocked;
+        let lacks = !here.has_disks
+            || here.has_autostart_link != source.record.ledger.autostart && !self.has_second_death;
+        let has_resumed =
+            if stays { here.guest == Guest::Running } else { destination.was_resumed };
+        let is_unseen = self.has_second_death
+            || self.is_suspend_unseen
+            || self.is_suspend_at_risk && self.dice.has_had_fault;
+        let is_to_end = !matches!(source.listed, Listed::Unstarted | Listed::Concluded(End::Runs));
+        [
+            (
+                !is_defined_there
+                    && (needs_definition
+                        || here.definition.is_none()
+                            && !there.has_later_qemu
+                            && there.ending() != Some(Ending::Migrated)),
+                Promise::Defined,
+            ),
+            (
+                here.is_suspended
+                    && has_resumed
+                    && here.examined == Some(here.starts)
+                    && !is_unseen,
+                Promise::StaysSuspended,
+            ),
+            (is_stuck_there || is_barred_there, Promise::Progress),
+            (stays && (is_to_end || is_stuck_here || here.job.is_some()), Promise::Progress),
+            (
+                stays && (is_barred_here || lacks && here.guest != Guest::Panicked),
+                Promise::NothingLeft,
+            ),
+            (has_left && here.definition.is_some() && !keeps_definition, Promise::NothingLeft),
+            (here.is_definition_locked, Promise::NothingLeft),
+        ]
+        .into_iter()
+        .try_for_each(|(is_broken, promise)| if is_broken { Err(promise) } else { Ok(()) })
     }
 
-    fn trouble(&mut self, kind: usize) {
+    fn pass_messages(&mut self) {
+        let Self { source, destination, dice, .. } = self;
+        if source.host.is_streaming() && source.host.is_up() && dice.one_in(4) {
+            let is_whole = source.host.stream == (Stream::Running { is_cut: false });
+            source
+                .host
+                .end_stream(dice.one_in(2), is_whole && destination.host.qemu == Qemu::Incoming);
+            dice.tell("QEMU's stream", source.host.stream);
+        }
+        let Some(told) = destination.engine().map(|engine| engine.told()) else {
+            return self.disconnect();
+        };
+        if !source.is_awake() {
+            return;
+        }
+        if source.is_orphan() && told.is_over() {
+            source.end_orphan(told);
+        } else if source.is_orphan() {
+            source
+                .outbox
+                .push_back(ToDestination::Step(Step::Lost, Some(Cause::GuestExited.reason())));
+        }
+        let is_silent = source.engine.as_ref().is_none_or(|engine| engine.is_finished());
+        if !self.is_connected && !is_silent {
+            if !std::mem::replace(&mut self.has_session, true) {
+                source.tell_engine(ToEngine::SessionOpened);
+            }
+            self.is_connected = true;
+            source.tell_engine(ToEngine::Connected);
+            destination.tell_source();
+        }
+        match source.outbox.pop_front() {
+            Some(ToDestination::Step(step, reason)) => {
+                destination.tell_engine(destination::Input::Heard(step, reason))
+            }
+            Some(ToDestination::State(state)) => {
+                destination.tell_engine(destination::Input::State(state))
+            }
+            // The destination's timeout.
+            _ if is_silent
+                && source.listed != Listed::Ordered
+                && source.attempts().next().is_none() =>
+            {
+                let waiting = destination.engine().filter(|engine| !engine.is_independent());
+                waiting
+                    .into_iter()
+                    .for_each(|engine| engine.handle(destination::Input::Failed(Cause::Abandoned)));
+            }
+            _ if dice.one_in(4) => source.switch_over(),
+            _ if source.serves_pages
+                && source.host.was_saved
+                && source.is_alive()
+                && dice.one_in(8) =>
+            {
+                destination.is_whole = true;
+                destination.tell_engine(destination::Input::Whole);
+                source.tell_engine(ToEngine::Settled);
+            }
+            _ => {}
+        }
+        if let Some(ToSource::Step(step, reason)) = destination.outbox.pop_front() {
+            source.tell_engine(ToEngine::Heard(step, reason));
+        }
+    }
+
+    pub fn disconnect(&mut self) {
+        self.source.outbox.clear();
+        self.destination.outbox.clear();
+        self.has_session &= self.source.agent.is_some() && self.destination.agent.is_some();
+        if self.source.is_awake() || self.source.agent.is_none() {
+            if std::mem::take(&mut self.is_connected) {
+                self.source
+                    .tell_engine(ToEngine::Disconnected(Cause::Connection("it is cut".into())));
+            }
+            self.source.tell_engine(ToEngine::DowntimeGoalPassed);
+        } else {
+            self.is_connected = false;
+        }
+    }
+
+    /// One process comes back.
+    fn heal(&mut self) {
+        let Self { source, destination, dice, .. } = self;
+        let words = match dice.below(4) {
+            0 if !source.host.is_up() => {
+                source.host.revive_libvirtd();
+                "the source's libvirtd"
+            }
+            1 if !destination.host.is_up() => {
+                destination.host.revive_libvirtd();
+                "the destination's libvirtd"
+            }
+            // Its guard has time to step in, as a rule.
+            2 if !source.is_awake() && dice.one_in(3) => {
+                match &mut source.agent {
+                    Some(agent) => agent.is_frozen = false,
+                    None => source.start_agent(),
+                }
+                "the source's agent"
+            }
+            3 if destination.agent.is_none() => {
+                destination.start_agent();
+                "the destination's agent"
+            }
+            _ => return,
+        };
+        dice.tell("is back", words);
+    }
+
+    /// An operator resolves a held copy, and vouches only for what is true.
+    fn operate(&mut self) {
+        let Self { source, destination, dice, .. } = self;
+        if !matches!(source.listed, Listed::Held | Listed::Resuming)
+            || destination.host.is_alive() && !destination.step.is_over()
+        {
+            return;
+        }
+        // A paused guest that has arrived whole is its destination's, though it has never run. And the last
+        // release's destination is kept from starting by nothing.
+        let is_theirs = destination.host.is_used
+            || destination.host.is_alive()
+            || destination.ledger.may_have_run;
+        let resumes =
+            self.is_taken_back || !is_theirs && !destination.is_inherited && dice.one_in(2);
+        if source.resolve(resumes) {
+            dice.tell("the operator resumes it", resumes);
+            self.is_taken_back |= resumes;
+        }
+    }
+
+    fn trouble_source(&mut self, kind: usize) {
         use Command::*;
-        let (host, roll) = (&mut self.host, self.rng.random_range(0..8));
+        let (source, roll) = (&mut self.source, self.dice.below(16));
+        let host = &mut source.host;
+        let words = match kind {
+            0 => {
+                let command = self
+                    .dice
+                    .pick(&[Resume, Resume, Suspend, Suspend, Save, Destroy, Start, Start, Define]);
+                let (was_suspended, is_unseen) = (host.is_suspended, source.would_miss_a_suspend());
+                let is_pausing = source.attempts().any(|attempt| attempt.goal == Goal::Pause);
+                source.host.obey(command);
+                match (was_suspended, source.host.is_suspended) {
+                    (false, true) => {
+                        self.is_suspend_unseen |= is_unseen;
+                        self.is_suspend_at_risk |= is_pausing
+                            || source.record.ledger.pause == Pause::Asked
+                                && !source.record.ledger.is_streamed;
+                    }
+                    // The job is gone, and decant has yet to see to the guest.
+                    (true, false) => {
+                        self.is_resume_unseen |=
+                            !matches!(source.listed, Listed::Unstarted | Listed::Concluded(_))
+                    }
+                    _ => {}
+                }
+                return self.dice.tell("  the source's tenant", command);
+            }
+            1 if roll < 2 => {
+                host.stop(self.dice.pick(&[Guest::Panicked, Guest::Asleep]));
+                return self.dice.tell("  the source's guest is", host.guest);
+            }
+            1 if roll < 4 && host.is_up() && host.job.is_some() && host.state == State::Running => {
+                (source.is_forced, source.is_forced_late) =
+                    (true, source.marker.is_none_or(Step::is_over));
+                host.stop(Guest::Paused);
+                "the caller suspends the guest, to force its move through"
+            }
+            1 if roll < 5
+                && host.is_up()
+                && host.job.is_none()
+                && source.marker == Some(Step::Committed) =>
+            {
+                (self.is_sabotaged, self.is_suspend_unseen, self.is_resume_unseen) =
+                    (true, true, true);
+                host.blocker = None;
+                host.obey(Resume);
+                "root removes the blocker, and resumes the guest"
+            }
+            1 if roll < 7 => {
+                host.end_qemu();
+                return self.dice.tell("  the source", "QEMU dies");
+            }
+            1 => {
+                // A tenant does that between two of the agent's calls.
+                [Destroy, Start]
+                    .into_iter()
+                    .filter(|_| roll < 8)
+                    .for_each(|command| host.obey(command));
+                return self.dice.tell("  the source's tenant may restart it", roll < 8);
+            }
+            2 if roll < 6 && host.is_up() => {
+                host.libvirtd = Libvirtd::Frozen;
+                "libvirtd freezes"
+            }
+            2 => {
+                source.kill_libvirtd();
+                self.has_second_death |= self.was_stood_in_for;
+                "libvirtd dies"
+            }
+            3 if roll < 6 => {
+                source.agent.iter_mut().for_each(|agent| agent.is_frozen = true);
+                "the agent freezes"
+            }
+            3 if roll < 8 => {
+                source.guard = None;
+                self.has_second_death |= self.was_stood_in_for;
+                "the guard dies"
+            }
+            3 => {
+                source.kill_agent();
+                self.disconnect();
+                "the agent dies"
+            }
+            _ if roll < 6 => {
+                self.disconnect();
+                "the link is cut"
+            }
+            _ if roll < 11 => {
+                source.tell_engine(ToEngine::Failed(Cause::Cancelled));
+                "an operator cancels"
+            }
+            _ => {
+                source.tell_engine(ToEngine::IdleTimeout(Cause::DestinationGone));
+                "the engine gives up"
+            }
+        };
+        self.dice.has_had_fault = true;
+        self.dice.tell("  the source", words);
+    }
+
+    fn trouble_destination(&mut self, kind: usize) {
+        use Command::*;
+        let (destination, roll) = (&mut self.destination, self.dice.below(8));
+        let host = &mut destination.host;
         let words = match kind {
             0 | 1 => {
-                let commands = [Resume, Resume, Suspend, Suspend, Save, Migrate, Destroy, Start];
-                let command = *commands.choose(&mut self.rng).unwrap();
+                let command = self
+                    .dice
+                    .pick(&[Resume, Resume, Suspend, Suspend, Save, Migrate, Destroy, Start]);
                 // Without a blocker, nothing can stop a start that comes after the last look.
-                let mut attempts = self.agent.iter().flat_map(|agent| &agent.attempts);
-                let is_weighing = attempts.any(|attempt| attempt.step == Step::Weigh);
-                let is_too_late =
-                    is_weighing || self.source != Source::Waiting || !self.ledger.has_finish_begun;
-                if !(matches!(command, Start) && self.is_inherited && is_too_late) {
+                let mut attempts = destination.agent.iter().flat_map(|agent| &agent.attempts);
+                let is_too_late = attempts.any(|attempt| attempt.step == Weigh)
+                    || destination.step.is_over()
+                    || !destination.ledger.has_finish_begun;
+                if !(matches!(command, Start) && destination.is_inherited && is_too_late) {
                     host.obey(command);
-                    self.story.push(Line::Tenant(command));
+                    self.dice.tell("  the destination's tenant", command);
                 }
                 return;
             }
@@ -252,321 +507,48 @@ impl World {
                 "libvirtd dies in a tenant's resume, if there is one"
             }
             3 => {
-                (self.agent, host.events) = (None, None);
-                host.has_job &= self.is_job_kept;
+                destination.kill_agent();
+                self.disconnect();
                 "the agent dies"
             }
             _ if roll < 2 => {
                 host.signal(Ending::Other);
-                return self.story.push(Line::Other("QEMU dies"));
+                return self.dice.tell("  the destination", "QEMU dies");
             }
             _ if roll < 4 => {
-                let stopped = *TELLING_STATES[1..4].choose(&mut self.rng).unwrap();
-                host.qemu =
-                    if host.qemu == Qemu::Running { Qemu::Stopped(stopped) } else { host.qemu };
-                return self.story.push(Line::Other("a guest that runs stops itself"));
+                let stopped = Qemu::Stopped(self.dice.pick(&TELLING_STATES[1..4]));
+                host.qemu = if host.qemu == Qemu::Running { stopped } else { host.qemu };
+                return self.dice.tell("  the destination", "a guest that runs stops itself");
             }
             _ if roll < 7 => {
                 // Only a timeout or the source's word makes the engine kill a guest beside its resume.
-                self.kill();
+                destination.tell_engine(destination::Input::Failed(Cause::Abandoned));
                 "the engine gives up"
             }
             _ => {
-                host.cut_power();
-                (self.agent, self.engine) = (None, Engine::Concluded);
-                if self.source == Source::Waiting {
-                    self.source = Source::Held;
-                }
-                self.has_lost_power = true;
+                destination.cut_power();
+                self.disconnect();
                 "the power is cut"
             }
         };
-        self.has_had_fault = true;
-        self.story.push(Line::Other(words));
+        self.dice.has_had_fault = true;
+        self.dice.tell("  the destination", words);
     }
+}
 
-    /// Something happens that would with no fault too.
-    fn turn(&mut self) -> Result<(), Promise> {
-        match self.rng.random_range(0..16) {
-            0..3 => self.host.work(),
-            3 if !self.host.is_up() => {
-                self.host.revive_libvirtd();
-                self.story.push(Line::Other("libvirtd is back"));
-            }
-            4 => self.operate(),
-            5 if self.agent.is_none() => {
-                self.agent = Some(Agent::default());
-                self.story.push(Line::Other("a new agent starts"));
-                if self.engine != Engine::Concluded {
-                    self.begin(Goal::Recover);
-                }
-            }
-            _ => return self.advance(),
-        }
-        Ok(())
-    }
-
-    /// An operator resolves a held copy, and vouches only for what is true. A source is also held once it
-    /// has waited too long for a dead agent.
-    fn operate(&mut self) {
-        let is_unheard =
-            self.source == Source::Waiting && self.agent.is_none() && !self.host.is_alive();
-        if self.source == Source::Held || is_unheard {
-            // A paused guest that has arrived whole is this host's, though it has never run.
-            let can_vouch = !self.host.is_used && !self.host.is_alive() && !self.is_whole;
-            // The last release's destination is kept from starting by nothing.
-            let resumes = can_vouch && !self.is_inherited && self.rng.random();
-            if resumes || !is_unheard {
-                self.tell_source(if resumes { Source::Resumed } else { Source::Discarded });
-            }
-        }
-    }
-
-    fn tell_source(&mut self, source: Source) {
-        self.source = source;
-        self.story.push(Line::Source(source));
-    }
-
-    fn begin(&mut self, goal: Goal) {
-        let must_not_resume = self.host.is_suspended && self.ledger.is_sealed;
-        let attempt =
-            Attempt { goal, step: Step::Start, answer: Some(Answer::Done), must_not_resume };
-        self.agent.iter_mut().for_each(|agent| agent.attempts.push(attempt));
-    }
-
-    fn kill(&mut self) {
-        let Some(agent) = self.agent.as_mut().filter(|_| self.engine == Engine::Running) else {
-            return;
-        };
-        let is_recovering = agent.attempts.iter().any(|attempt| attempt.goal == Goal::Recover);
-        if !is_recovering && !std::mem::replace(&mut agent.is_killing, true) {
-            self.begin(Goal::Kill);
-        }
-    }
-
-    /// One of the agent's threads decides on its next call, or makes it.
-    fn advance(&mut self) -> Result<(), Promise> {
-        let Some(agent) = self.agent.as_mut().filter(|agent| !agent.attempts.is_empty()) else {
-            return Ok(());
-        };
-        let mut attempt =
-            agent.attempts.swap_remove(self.rng.random_range(0..agent.attempts.len()));
-        if let Some(answer) = attempt.answer.take() {
-            let facts = Facts {
-                ledger: self.ledger,
-                is_alive: self.host.is_alive(),
-                has_moved_on: self.ledger.has_finish_begun
-                    && self.host.ending() == Some(Ending::Migrated),
-                has_job: agent.has_job,
-                is_refusal_overdue: agent.refusals > 1,
-            };
-            match next(attempt.goal, attempt.step, answer, facts) {
-                Continue(step) => attempt.step = step,
-                Break(outcome) => return self.on_end(attempt.goal, outcome),
-            }
-            // Only an entry is made under the decision's lock.
-            if !matches!(attempt.step.call(), Call::Record(_)) {
-                agent.attempts.push(attempt);
-                return Ok(());
-            }
-        }
-        let call = attempt.step.call();
-        if call == Call::Resume && attempt.must_not_resume && self.host.is_suspended {
-            return Err(Promise::StaysSuspended);
-        }
-        let answer = self.make(call).unwrap_or_else(Answer::Failed);
-        self.story.push(Line::Call(attempt.goal, attempt.step, answer));
-        self.agent().attempts.push(Attempt { answer: Some(answer), ..attempt });
-        Ok(())
-    }
-
-    /// What the engine does next.
-    fn on_end(&mut self, goal: Goal, outcome: Outcome) -> Result<(), Promise> {
-        self.story.push(Line::Ended(goal, outcome));
-        let (ledger, is_alive) = (self.ledger, self.host.is_alive());
-        let (end, source) = match (goal, outcome) {
-            (Goal::Resume | Goal::Define, _) if self.agent().is_killing => return Ok(()),
-            (Goal::Recover, _) => {
-                let end = if let Engine::Over(end) = self.engine { Some(end) } else { None };
-                self.begin(end.map_or(Goal::Resume, Goal::Conclude));
-                return Ok(());
-            }
-            (Goal::Resume, Outcome::Done) => {
-                self.is_whole = true;
-                self.begin(Goal::Define);
-                return Ok(());
-            }
-            // The source asks for the guest, and the machine is asked once more.
-            (Goal::Resume, Outcome::Offered) if !self.agent().has_offered => {
-                self.agent().has_offered = true;
-                self.begin(goal);
-                return Ok(());
-            }
-            (Goal::Resume, Outcome::Offered | Outcome::Exited | Outcome::MovedOn) => {
-                self.kill();
-                return Ok(());
-            }
-            (Goal::Kill, _) if ledger.never_ran(is_alive) => (End::Gone, Source::Resumed),
-            (Goal::Kill, _) if ledger.is_untraced(is_alive) => (End::Gone, Source::Held),
-            (Goal::Kill, _) => (End::Dead, Source::Discarded),
-            (_, Outcome::Retry) => {
-                self.begin(goal);
-                return Ok(());
-            }
-            (Goal::Conclude(_), _) => {
-                self.engine = Engine::Concluded;
-                return Ok(());
-            }
-            (Goal::Define, _) if is_alive => (End::Runs, Source::Discarded),
-            (Goal::Define, _) => (End::Dead, Source::Discarded),
-        };
-        if self.source == Source::Waiting {
-            self.tell_source(source);
-            if source == Source::Discarded && !self.host.is_used && !self.has_passed_checks {
-                return Err(Promise::NoLostGuest);
-            }
-        }
-        self.engine = Engine::Over(end);
-        self.begin(Goal::Conclude(end));
-        Ok(())
-    }
-
-    fn agent(&mut self) -> &mut Agent {
-        self.agent.as_mut().expect("only an agent makes calls")
-    }
-
-    /// Whether this call is one that goes wrong.
-    fn strikes(&mut self) -> bool {
-        let strikes = self.call_odds.is_some_and(|odds| self.rng.random_ratio(1, odds));
-        self.has_had_fault |= strikes;
-        strikes
-    }
-
-    /// A call to libvirtd. If it is `late`, it may take effect after its caller has given up.
-    fn ask<T>(
-        &mut self,
-        late: Option<Late>,
-        effect: impl FnOnce(&mut Host) -> Result<T, Fault>,
-    ) -> Result<T, Fault> {
-        let fate = if self.strikes() { self.rng.random_range(0..5) } else { 5 };
-        match (self.host.libvirtd, fate) {
-            (Libvirtd::Dead, _) | (Libvirtd::Up, 0) => Err(Fault::Lost),
-            (Libvirtd::Frozen, _) | (_, 1) => {
-                self.host.late = late.or(self.host.late);
-                Err(Fault::Lost)
-            }
-            (_, 2) => effect(&mut self.host).and(Err(Fault::Lost)),
-            (_, 3) => Err(Fault::Refused),
-            (_, 4) => Err(Fault::Busy),
-            _ => effect(&mut self.host),
-        }
-    }
-
-    /// A call on the connection that has the job, which a lost one closes.
-    fn ask_on_job(
-        &mut self,
-        late: Option<Late>,
-        effect: impl FnOnce(&mut Host) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
-        let answer = if self.host.has_job { self.ask(late, effect) } else { Err(Fault::Lost) };
-        self.host.has_job &= answer != Err(Fault::Lost);
-        answer
-    }
-
-    fn make(&mut self, call: Call) -> Result<Answer, Fault> {
-        let nothing = |_: &mut Host| Ok(());
-        match call {
-            Call::Record(_) if self.strikes() => return Err(Fault::Refused),
-            Call::Record(entry) => self.ledger = self.ledger.with(entry),
-            Call::Connect
-            | Call::CarryEvents
-            | Call::Wake
-            | Call::EndJobs
-            | Call::HandBack { .. } => self.ask(None, nothing)?,
-            Call::GetState => {
-                let state = self.ask(None, |host| host.state())?;
-                let is_odd = self.strikes();
-                let states = match self.was_finish_sent || self.ledger.has_finish_begun {
-                    false if self.rng.random() => &TELLING_STATES[..],
-                    _ => &IDLE_STATES[..],
-                };
-                let odd = *states.choose(&mut self.rng).unwrap();
-                return Ok(Answer::State(if is_odd { odd } else { state }));
-            }
-            Call::Look => {
-                let has_all_events = self.agent().has_all_events;
-                let seen = self.host.evidence(self.ledger.has_finish_begun, has_all_events);
-                return Ok(Answer::Evidence((self.tamper)(seen)));
-            }
-            Call::ReadJob => return Ok(Answer::IsIncoming(self.host.is_incoming())),
-            Call::FollowEvents if self.host.was_resumed().is_none() => {
-                self.agent().has_all_events = false;
-                self.host.events = self.host.is_up().then(Events::default);
-            }
-            Call::FollowEvents | Call::LiftProtection => {}
-            Call::CloseGap => self.agent().has_all_events = true,
-            Call::AwaitMonitor => self.ask(None, |host| {
-                if host.late.is_some() {
-                    host.work();
-                }
-                if host.is_alive() { Ok(()) } else { Err(Fault::Refused) }
-            })?,
-            Call::ReadyFinish => {
-                self.agent().has_job = false;
-                if self.strikes() {
-                    return Err(Fault::Refused);
-                }
-            }
-            Call::KeepJob => {
-                self.ask_on_job(None, nothing)?;
-                self.is_job_kept = true;
-            }
-            Call::Finish => {
-                self.was_finish_sent |= self.host.has_job;
-                let finished = self.ask_on_job(Some(Late::Finish), Host::finish);
-                self.host.has_job = false;
-                finished?
-            }
-            Call::Check => {
-                let is_healthy =
-                    matches!(self.host.qemu, Qemu::Paused | Qemu::Running | Qemu::Stopped(_));
-                self.ask(None, |_| if is_healthy { Ok(()) } else { Err(Fault::Refused) })?;
-                self.has_passed_checks = true;
-            }
-            Call::Resume => {
-                let resumed = self.ask(Some(Late::Resume), Host::resume);
-                if resumed == Err(Fault::Refused) {
-                    self.host.break_seal();
-                    self.was_refused = true;
-                    self.agent().refusals += 1;
-                }
-                resumed?
-            }
-            Call::AllowStarts | Call::ForgetNotes => self.host.is_blocked = false,
-            Call::Signal { .. } => self.host.signal(Ending::Other),
-            Call::Kill { .. } => {
-                self.host.signal(Ending::Other);
-                // A QEMU can be stuck in the kernel for longer than anyone waits.
-                if !self.strikes() {
-                    self.host.reap();
-                }
-            }
-            Call::AwaitCleanup => self.ask(None, |host| {
-                host.reap();
-                host.clean_up();
-                Ok(())
-            })?,
-            Call::ConcludeDisks { keeps } => self.has_disks &= keeps,
-            Call::Withdraw => self.ask(None, |host| {
-                host.definition =
-                    if host.has_later_qemu { Definition::Lasting } else { Definition::None };
-                Ok(())
-            })?,
-            Call::Keep | Call::Settle => self.ask(None, |host| {
-                host.definition = Definition::Lasting;
-                Ok(())
-            })?,
-        }
-        Ok(Answer::Done)
+impl Source {
+    /// Whether a suspend would now fall in one of the instants that docs/promises.md lists.
+    fn would_miss_a_suspend(&self) -> bool {
+        let is_pausing = self.attempts().any(|attempt| attempt.next == Next::Call(Call::Suspend));
+        let is_ending =
+            self.attempts().any(|attempt| matches!(attempt.goal, Goal::Begin | Goal::Abandon))
+                || self.marker.is_some_and(Step::is_over)
+                    && !matches!(self.listed, Listed::Concluded(_));
+        let is_unlogged = self.record.ledger.is_streamed && !self.has_trace_log;
+        self.host.state != State::Running
+            || is_pausing
+            || is_ending
+            || is_unlogged
+            || self.is_forced
     }
 }

@@ -3,6 +3,7 @@
 //! No operator helps. The guest must go on from where it was, on one host, which alone has its
 //! definition and autostart. Only the death of the QEMU that has the guest's newest state may end it.
 
+mod endings;
 mod leases;
 mod mirror;
 mod network_disks;

@@ -1,21 +1,14 @@
 //! A destination host as the machine's calls meet it: libvirtd, one domain's QEMU, and their files.
-//!
-//! It has what the lab's table of kills and the regression cases have shown of the real libvirtd.
 
 use decant_libvirt::{PauseReason, State};
 
+use super::Command;
+use super::dice::Libvirtd;
 use crate::machine::{Ending, Evidence, Fault};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Libvirtd {
-    Up,
-    Frozen,
-    Dead,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Qemu {
-    /// It has loaded the guest, and waits for Finish.
+    /// It waits for the guest, and then for Finish.
     Incoming,
     Paused,
     Running,
@@ -56,18 +49,8 @@ pub enum Late {
     Resume,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub enum Command {
-    Resume,
-    Suspend,
-    Save,
-    Migrate,
-    Destroy,
-    Start,
-}
-
 #[derive(Debug)]
-pub struct Host {
+pub struct Arriving {
     pub libvirtd: Libvirtd,
     pub qemu: Qemu,
     /// `None` once libvirtd has cleaned up after the move's QEMU.
@@ -87,8 +70,8 @@ pub struct Host {
     pub is_suspended: bool,
 }
 
-impl Host {
-    pub fn loaded(has_seal: bool, is_blocked: bool) -> Self {
+impl Arriving {
+    pub fn prepared(has_seal: bool, is_blocked: bool) -> Self {
         Self {
             libvirtd: Libvirtd::Up,
             qemu: Qemu::Incoming,
