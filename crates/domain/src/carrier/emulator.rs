@@ -47,6 +47,16 @@ pub fn major_version(qemu: &Process) -> Result<u64, String> {
     version_of(&format!("/proc/{}/exe", qemu.pid()))
 }
 
+/// The same, if that program has been asked already. It takes microseconds.
+pub fn known_major_version(qemu: &Process) -> Option<u64> {
+    let id = id_of(&format!("/proc/{}/exe", qemu.pid())).ok()?;
+    LAST_VERSION.lock().filter(|last| last.0 == id).map(|last| last.1)
+}
+
+fn id_of(program: &str) -> io::Result<ProgramId> {
+    fs::metadata(program).map(|file| (file.dev(), file.ino(), file.ctime(), file.ctime_nsec()))
+}
+
 /// Asks an emulator on another thread, so that [`major_version`] need not once libvirt has started it.
 /// A script is left alone, since only the QEMU that it starts tells.
 pub fn ask_version_ahead(emulator: String) {
@@ -61,9 +71,7 @@ pub fn ask_version_ahead(emulator: String) {
 
 fn version_of(program: &str) -> Result<u64, String> {
     let untold = |error| format!("QEMU's version cannot be told: {error}");
-    let identify =
-        || fs::metadata(program).map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()));
-    let id = identify().map_err(untold)?;
+    let id = id_of(program).map_err(untold)?;
     if let Some((_, major)) = LAST_VERSION.lock().filter(|it| it.0 == id) {
         return Ok(major);
     }
@@ -73,7 +81,7 @@ fn version_of(program: &str) -> Result<u64, String> {
     let major = version.split('.').next().and_then(|it| it.parse().ok());
     let major = major.ok_or("QEMU does not tell its version")?;
     // An upgrade may have replaced it meanwhile.
-    if identify().is_ok_and(|it| it == id) {
+    if id_of(program).is_ok_and(|it| it == id) {
         *LAST_VERSION.lock() = Some((id, major));
     }
     Ok(major)

@@ -20,10 +20,12 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Flash, flags};
 use decant_vmm::disks::handover::load_with_fresh_sizes;
+use decant_vmm::storage::Storage;
 use decant_vmm::{Attachment, Error, Invitation, PostMortem, Service, Throttle, Vmm};
 use parking_lot::Mutex;
 
@@ -56,6 +58,8 @@ pub struct Arrival {
     invitation: Option<Invitation>,
     /// `None` from Finish on, and in a later agent.
     waiting: Mutex<Option<Waiting>>,
+    /// Started beside the load, since the guest is paused.
+    helpers: Mutex<Option<JoinHandle<Helpers>>>,
     /// Held until the move is concluded, and lost if the agent restarts.
     disks: Mutex<Option<ArrivingDisks>>,
     protection: Arc<Mutex<Protection>>,
@@ -72,6 +76,9 @@ pub struct Arrival {
     /// Whether the events that this agent follows would show any resume since Prepare.
     has_all_events: AtomicBool,
 }
+
+/// What the checks after Finish need, and take a millisecond or more to get.
+type Helpers = (Option<Storage>, Option<Connection>);
 
 /// A QEMU between Prepare and Finish.
 struct Waiting {
@@ -124,6 +131,7 @@ impl Arrival {
             definer,
             invitation,
             waiting: None.into(),
+            helpers: None.into(),
             disks: None.into(),
             protection,
             deciding: Mutex::default(),
@@ -198,6 +206,10 @@ impl Vmm for Arrival {
     }
 
     fn load(&self, state: &[u8]) -> Result<(), Error> {
+        let (libvirt, thread) =
+            (self.copy.libvirt.clone(), std::thread::Builder::new().name("start-helpers".into()));
+        *self.helpers.lock() =
+            thread.spawn(move || (Storage::spawn().ok(), libvirt.connect().ok())).ok();
         arrival::note_state(&self.copy, state)?;
         if suspension::is_marked(state, self.copy.is_streamed()) {
             self.copy.change(|record| Record { stays_paused: true, ..record })?;

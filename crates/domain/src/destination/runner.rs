@@ -1,6 +1,5 @@
 //! Makes the calls that [the machine](crate::machine::destination) decides on. It decides nothing itself.
 
-use std::io;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
@@ -15,8 +14,8 @@ use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
 use super::{Arrival, Carrier, Waiting, added_disks, ending, fleeting, seal};
-use crate::carrier::flash;
 use crate::carrier::protection::Protection;
+use crate::carrier::{emulator, flash};
 use crate::definition::{self, Stamp};
 use crate::guest_events::arrival::before_resume;
 use crate::ledger;
@@ -46,8 +45,7 @@ struct Runner<'a> {
     /// Finish's flags and cookie.
     finish: (u32, String),
     lifted: Option<MutexGuard<'a, Protection>>,
-    /// Started beside Finish, since that takes a millisecond and the guest is paused.
-    helper: Option<JoinHandle<io::Result<Storage>>>,
+    storage: Option<Storage>,
     /// The first failure since Finish, or since the connection was opened.
     trouble: Option<String>,
     /// Why the domain has no definition here.
@@ -64,7 +62,7 @@ impl Arrival {
             waiting: if goal == Goal::Resume { self.waiting.lock().take() } else { None },
             finish: Default::default(),
             lifted: None,
-            helper: None,
+            storage: None,
             trouble: None,
             refusal: None,
         };
@@ -222,7 +220,11 @@ impl Runner<'_> {
                 }
             }
             Call::Connect => {
-                (self.connection, self.trouble) = (None, None);
+                let started = arrival.helpers.lock().take().filter(JoinHandle::is_finished);
+                let (storage, connection) =
+                    started.and_then(|thread| thread.join().ok()).unwrap_or_default();
+                self.connection = connection.filter(|connection| !connection.is_closed());
+                (self.storage, self.trouble) = (storage, None);
                 self.connection()?;
             }
             Call::GetState => return Ok(Answer::State(self.connection()?.state(domain)?)),
@@ -313,8 +315,6 @@ impl Runner<'_> {
     fn ready_finish(&mut self) -> Result<(), Trouble> {
         let Arrival { copy, definer, invitation, .. } = self.arrival;
         let domain = &copy.domain;
-        let helper = std::thread::Builder::new().name("start-helper".into());
-        self.helper = helper.spawn(Storage::spawn).ok();
         ledger::append(domain, ledger::Entry::Finishing)?;
         copy.record().proven.iter().try_for_each(|files| files.before_finish())?;
         let Waiting { job, carrier, .. } = self.job();
@@ -353,7 +353,7 @@ impl Runner<'_> {
     }
 
     fn check(&mut self) -> Result<(), Trouble> {
-        let (arrival, helper) = (self.arrival, self.helper.take());
+        let (arrival, storage) = (self.arrival, self.storage.take());
         let (copy, connection) = (&arrival.copy, self.connection()?);
         let domain = &copy.domain;
         tpm_placeholder::withdraw(connection, domain).map_err(|error| error as Trouble)?;
@@ -363,10 +363,9 @@ impl Runner<'_> {
         }
         let pid = copy.process()?.pid();
         if let Some(mut proven) = copy.record().proven {
-            let started =
-                helper.filter(JoinHandle::is_finished).and_then(|thread| thread.join().ok());
             // Only a refusal is worth the calls that tell what a tenant has added.
-            if let Err(refusal) = proven.before_resume(started.unwrap_or_else(Storage::spawn)?, pid)
+            if let Err(refusal) =
+                proven.before_resume(storage.map_or_else(Storage::spawn, Ok)?, pid)
             {
                 let prepared = arrival.definer.belongings.prepared_xml.as_deref();
                 let added =
@@ -378,7 +377,7 @@ impl Runner<'_> {
         }
         if copy.stays_paused() {
             copy.activate(connection)?;
-        } else {
+        } else if emulator::known_major_version(copy.process()?) < Some(10) {
             activation::forestall_abort(connection, domain)?;
         }
         before_resume(copy, connection)?;

@@ -30,6 +30,8 @@ pub struct Watch {
     job: Mutex<Option<UnixStream>>,
     reason: OnceLock<Reason>,
     ignores_aborts: AtomicBool,
+    /// Whether a `STOP` is the move's own, so that QEMU is not asked for its cause.
+    expects_stop: AtomicBool,
 }
 
 struct Witness {
@@ -101,6 +103,7 @@ impl Watch {
             }),
             reason: OnceLock::new(),
             ignores_aborts: false.into(),
+            expects_stop: false.into(),
         });
         let (watch, thread) =
             (this.clone(), std::thread::Builder::new().name("watch-guest".into()));
@@ -137,10 +140,18 @@ impl Watch {
     /// Whether the guest has stopped for libvirt to act, and so must be neither resumed nor suspended.
     /// Only if libvirt blames a stop on the job does this wait for anything.
     pub fn has_stopped_itself(&self) -> bool {
+        self.expects_stop.store(false, Ordering::Relaxed);
         if suspension::is_paused_under_job(&self.domain) {
             _ = self.look();
         }
         self.reason().is_some_and(Reason::is_guests)
+    }
+
+    /// Spares the pause a question to QEMU, until [`Self::has_stopped_itself`]. Call it just before Suspend,
+    /// with the guest seen to run. A panic, a power-off and a watchdog each have an event of their own. KVM's
+    /// internal error has none, but a guest that meets one in that instant meets it again on its destination.
+    pub fn expect_stop(&self) {
+        self.expects_stop.store(true, Ordering::Relaxed);
     }
 
     /// From now on the move ends its job itself, since it has things to undo first.
@@ -164,7 +175,9 @@ impl Watch {
         if !self.ignores_aborts.load(Ordering::Relaxed) {
             witness.read_log();
         }
-        witness.ask_if_stale(&self.domain)?;
+        if witness.has_logged_cancel || !self.expects_stop.load(Ordering::Relaxed) {
+            witness.ask_if_stale(&self.domain)?;
+        }
         if witness.run_state != RunState::Sound || witness.is_aborted {
             self.judge(witness, AtPowerOff::read(&self.domain)?);
         }

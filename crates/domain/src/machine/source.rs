@@ -175,6 +175,8 @@ pub(crate) enum Call {
     },
     /// Keeps QEMU from saving or migrating the guest.
     Anchor,
+    /// Has the guest's watch take the next stop for the move's own.
+    ExpectStop,
     Suspend,
     /// Fails if the paused guest had stopped itself, or someone has aborted the job.
     LookAtGuest,
@@ -479,7 +481,7 @@ impl Attempt<'_> {
             // The guest runs until Suspend, so the rest adds nothing to its pause.
             self.calls([Call::BlockResume { is_late: false }, Call::Anchor])?;
             self.look_before_pause()?;
-            self.call(Call::Suspend)?;
+            self.calls([Call::ExpectStop, Call::Suspend])?;
         }
         self.call(Call::LookAtGuest)?;
         let state = self.state()?;

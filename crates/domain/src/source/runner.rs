@@ -331,6 +331,7 @@ impl Caller for Runner<'_> {
                 resume_blocker::raise_after_stream(self.connection()?, domain)?
             }
             Call::Anchor => resume_blocker::anchor(self.connection()?, domain)?,
+            Call::ExpectStop => departure.watch.iter().for_each(|watch| watch.expect_stop()),
             Call::Suspend => copy.watch(self.connection()?.suspend(domain))?,
             Call::LookAtGuest => departure.look_at_guest()?,
             Call::FinishMirror => mirror.finish(copy)?,

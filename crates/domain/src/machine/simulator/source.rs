@@ -510,7 +510,11 @@ impl Source {
                 }
                 true
             }
-            Call::CutMirror | Call::ForgetMove | Call::NoteCompletion | Call::SetAsideDisks => true,
+            Call::CutMirror
+            | Call::ExpectStop
+            | Call::ForgetMove
+            | Call::NoteCompletion
+            | Call::SetAsideDisks => true,
             Call::AbortStream => {
                 host.cut_stream();
                 return fails(dice.strikes() || attempt.turns.len() > 40);
