@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -175,6 +175,15 @@ confined: test-packages nextest
 # The engine's state machines through a million fresh seeds of faults. See docs/simulator.md.
 simulate: build
 	target/release/decant-lab simulate --seed $$(shuf -i 1000000-999999999999 -n 1) --runs 1000000
+
+# Both sides of a domain's move through a million fresh seeds, against fake hosts. See docs/simulator.md.
+simulate-domains: rust
+	first=$$(shuf -i 1000000-999999999999 -n 1); SEEDS=$(or $(SEEDS),$$first..$$((first + 1000000))) \
+		cargo test --workspace --locked --lib machine::simulator::promises_hold
+
+# Whether real hosts end each row of the lab's table of kills as those fake ones do.
+compare-kills: test-packages nextest
+	scripts/test --test lab --run-ignored only kills::endings::
 
 # Faults of five minutes in postcopy, and a source that dies for good, under the default settings. 11 minutes.
 long-cut: build
