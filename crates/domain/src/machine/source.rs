@@ -213,7 +213,8 @@ pub(crate) enum Call {
     },
     Announce,
     StopSampling,
-    /// Removes the move's marker of a forced suspend, and its snapshots of RBD images.
+    /// Removes the move's marker of a forced suspend, and its snapshots of RBD images. If the guest stays,
+    /// [recovery](super::recovery) then lowers any start blocker.
     ForgetMove,
 
     NoteCompletion,
@@ -651,7 +652,7 @@ impl Attempt<'_> {
         if self.ledger.autostart && self.ask(Question::LacksAutostartLink)? {
             self.call(Call::RestoreAutostart { by_link: true })?;
         }
-        self.record(Pause::None)
+        Ok(())
     }
 
     /// If the job had gone with its agent, libvirt has taken the caller's suspend for any user's.

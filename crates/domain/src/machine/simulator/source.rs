@@ -500,6 +500,11 @@ impl Source {
                 host.is_definition_locked = host.definition.is_some();
                 host.is_definition_locked && is_stamped
             }
+            Call::ForgetMove
+                if matches!(attempt.goal, Goal::Conclude(End::Runs) | Goal::Resolve) =>
+            {
+                std::mem::take(&mut host.is_start_blocked)
+            }
             Call::Reload => {
                 process.record = self.record;
                 true
