@@ -23,6 +23,8 @@ struct HostCapacity {
     compatibility: Vec<Compatibility>,
     failed_moves: Vec<FailedMoves>,
     rates: PathRates,
+    /// What the moves report of their paths. Without it, none may be redirected.
+    path_rate: Option<u64>,
 }
 
 impl HostCapacity {
@@ -106,7 +108,15 @@ impl HostCapacity {
         };
         let transfer = |(source, vm)| {
             let (destination, _) = copies(Mobility::Arriving).find(|it| it.1 == vm)?;
-            Some(Transfer { vm, source, destination, ..Transfer::default() })
+            let (may_redirect, path_rate) = (self.path_rate.is_some(), self.path_rate.unwrap_or(0));
+            Some(Transfer {
+                vm,
+                source,
+                destination,
+                may_redirect,
+                path_rate,
+                ..Transfer::default()
+            })
         };
         copies(Mobility::Leaving).filter_map(transfer).collect()
     }
@@ -265,4 +275,22 @@ proptest! {
             prop_assert_eq!(explained, machine.vms.len());
         }
     }
+}
+
+/// A source that is short of cores fills no path, so it measures none, or only one that has stalled.
+#[test]
+fn a_move_is_not_cancelled_for_a_path_that_is_not_its_limit() {
+    const SLOW: u64 = 1 << 20;
+    let is_cancelled = |path_rate, other_path: Option<u64>| {
+        let mut fleet = HostCapacity::new(&[(64, &[64]), (64, &[]), (64, &[])]);
+        fleet.start(&Start { destination: "b".into(), ..fleet.plan(&[]).starts[0].clone() });
+        (fleet.rates, fleet.path_rate) = (PathRates::default(), Some(path_rate));
+        for (to, path_rate) in [("b", SLOW)].into_iter().chain(other_path.map(|rate| ("c", rate))) {
+            fleet.rates.observe("a", to, Reading { path_rate, inflow: 0 }, 0);
+        }
+        !fleet.plan(&[]).redirects.is_empty()
+    };
+    assert!(is_cancelled(SLOW, Some(8 * SLOW)) && is_cancelled(SLOW, None));
+    assert!(!is_cancelled(0, Some(8 * SLOW)), "the engine has withdrawn its reading");
+    assert!(!is_cancelled(SLOW, Some(0)), "a move has failed to fill the other path");
 }

@@ -199,7 +199,9 @@ impl<'a> CapacityTable<'a> {
         let suspects: Vec<_> = (self.transfers())
             .filter(|(route, transfer)| {
                 let path = self.path(route.source, route.destination);
-                let is_beatable = path.is_measured && (path.is_slow() || !is_confirmed);
+                // A move that reports no rate is limited by its source, wherever it goes.
+                let is_limit = path.is_measured && transfer.path_rate > 0;
+                let is_beatable = is_limit && (path.is_slow() || !is_confirmed);
                 route.source == source && transfer.may_redirect && is_beatable
             })
             .collect();
@@ -243,7 +245,10 @@ impl<'a> CapacityTable<'a> {
         let old_path = self.path(source, destination);
         let slow_s = self.snapshot.now_ms.saturating_sub(old_path.dropped_ms) as f64 / 1e3;
         let least_s = if new_path.is_measured { LEAST_SAVING_S } else { LEAST_ASSUMED_SAVING_S };
-        let pays = new_path.rate > old_path.rate && saving >= least_s.max(LEAST_SAVING * cost);
+        // The source could not fill a path that it has tried and not measured, so its speed is of no use.
+        let is_faster =
+            new_path.rate > old_path.rate && (new_path.is_measured || !new_path.is_tried);
+        let pays = is_faster && saving >= least_s.max(LEAST_SAVING * cost);
         (pays && slow_s >= redo_s.max(LEAST_SLOW_S)).then_some(saving)
     }
 }
