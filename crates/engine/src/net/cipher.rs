@@ -89,6 +89,25 @@ impl Cipher {
             }
         }
     }
+
+    /// Decrypts `room[start..]` to the beginning of `room`, and returns whether it is authentic. The two
+    /// may not overlap. Unlike [`Self::open`], this copies nothing under ring.
+    #[must_use]
+    pub fn open_within(
+        &self,
+        nonce: Nonce,
+        header: &[u8],
+        room: &mut [u8],
+        start: usize,
+        tag: Tag,
+    ) -> bool {
+        let Self::Ring(key) = self else {
+            let (into, hidden) = room.split_at_mut(start);
+            return self.open(nonce, header, hidden, tag, &mut into[..hidden.len()]);
+        };
+        let (nonce, aad) = (ring::Nonce::assume_unique_for_key(nonce), ring::Aad::from(header));
+        key.open_in_place_separate_tag(nonce, aad, tag.into(), room, start..).is_ok()
+    }
 }
 
 #[cfg(test)]
@@ -106,7 +125,12 @@ mod tests {
                 assert!(receiver.open([1; _], b"header", &hidden, tag, &mut opened));
                 assert!(opened == text && hidden != text && receiver.key_bytes() == key.len());
                 assert!(!receiver.open([1; _], b"Header", &hidden, tag, &mut opened));
+                let mut room = [&vec![0; len + 7][..], &hidden].concat();
+                assert!(receiver.open_within([1; _], b"header", &mut room, len + 7, tag));
+                assert!(room[..len] == text);
                 hidden[len / 2] ^= 1;
+                let mut room = [&vec![0; len][..], &hidden].concat();
+                assert!(!receiver.open_within([1; _], b"header", &mut room, len, tag));
                 assert!(!receiver.open([1; _], b"header", &hidden, tag, &mut opened));
             }
         }

@@ -437,8 +437,9 @@ impl Receiver {
         };
         while self.filled < expected.body_bytes {
             // The buffer grows only as the body really comes, whatever length the header claims.
-            let room = body.refill(self.filled, (expected.body_bytes - self.filled).min(1 << 20));
-            self.filled += self.reader.read(room, self.wait)?;
+            let wanted = (expected.body_bytes - self.filled).min(Kind::Pages.max_bytes());
+            let room = body.refill(self.filled, self.reader.room_for(wanted));
+            self.filled += self.reader.read_body(room, wanted, self.wait)?;
         }
         body.truncate(expected.body_bytes);
         (self.expected, self.filled) = (None, 0);

@@ -10,6 +10,9 @@ use super::socket::{Socket, Wait};
 /// The least that is asked of the socket, so that one read takes many messages.
 const MIN_READ_BYTES: usize = 4 << 10;
 
+/// The most that is asked of it, so that the bytes are still in the CPU's cache when they are decrypted.
+const MAX_READ_BYTES: usize = 256 << 10;
+
 pub struct SocketReader {
     intake: Intake,
     key: Option<Key>,
@@ -66,6 +69,59 @@ impl SocketReader {
         }
         Ok(self.spare.take_into(into))
     }
+
+    /// The room that [`read_body`](Self::read_body) needs for so many bytes.
+    pub fn room_for(&self, wanted: usize) -> usize {
+        if self.opens_in_room(wanted) {
+            records::MAX_BYTES + records::sealed_bytes(wanted)
+        } else {
+            wanted
+        }
+    }
+
+    fn opens_in_room(&self, wanted: usize) -> bool {
+        self.key.is_some()
+            && self.spare.unread.is_empty()
+            && self.intake.pending.unread.len() + records::MAX_BYTES <= wanted
+    }
+
+    /// Like [`Self::read`], for up to `wanted` bytes, which go to the start of `room`. The socket fills the
+    /// room itself, and each record is decrypted to a place a little before its own. That saves a pass
+    /// over the bytes, and a second buffer in the cache (journal/a-drain-at-100-gbit.md).
+    pub fn read_body(&mut self, room: &mut [u8], wanted: usize, wait: Wait) -> io::Result<usize> {
+        let opens_in_room = self.opens_in_room(wanted);
+        let Some(key) = self.key.as_mut().filter(|_| opens_in_room) else {
+            return self.read(&mut room[..wanted], wait);
+        };
+        let Intake { socket, pending, .. } = &mut self.intake;
+        let start = records::MAX_BYTES;
+        let (mut opened, mut sealed) = (0, start..start + pending.take_into(&mut room[start..]));
+        let outcome = loop {
+            while let Some(&header) = room[sealed.clone()].first_chunk()
+                && let length = records::length(header).map_err(io::Error::other)?
+                && length <= sealed.len()
+            {
+                let record = &mut room[opened..sealed.start + length];
+                opened += key.open_within(record, sealed.start - opened).map_err(io::Error::other)?;
+                sealed.start += length;
+            }
+            // No whole record among so few bytes can hold more than is wanted.
+            let due = records::sealed_bytes(wanted - opened) - sealed.len();
+            let end = room.len().min(sealed.end + due.min(MAX_READ_BYTES));
+            if end == sealed.end {
+                break Ok(opened);
+            }
+            match socket.read(&mut room[sealed.end..end], due, wait) {
+                Ok(read) => sealed.end += read,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && opened > 0 => {
+                    break Ok(opened);
+                }
+                Err(error) => break Err(error),
+            }
+        };
+        pending.replace(&room[sealed]);
+        outcome
+    }
 }
 
 impl Intake {
@@ -109,6 +165,12 @@ impl Intake {
 impl Pending {
     fn grow_to(&mut self, bytes: usize) {
         self.bytes.resize(self.bytes.len().max(bytes), 0);
+    }
+
+    fn replace(&mut self, unread: &[u8]) {
+        self.grow_to(unread.len());
+        self.bytes[..unread.len()].copy_from_slice(unread);
+        self.unread = 0..unread.len();
     }
 
     fn take(&mut self, most: usize) -> &[u8] {

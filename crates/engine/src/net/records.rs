@@ -73,6 +73,11 @@ pub fn length(header: [u8; HEADER_BYTES]) -> Result<usize, Error> {
     if header[1] == 3 && length <= MAX_BYTES { Ok(length) } else { Err(Error::NotTls) }
 }
 
+/// The fewest bytes of records that can carry so many bytes of contents.
+pub const fn sealed_bytes(contents: usize) -> usize {
+    contents + contents.div_ceil(CONTENT_BYTES) * (HEADER_BYTES + TAIL_BYTES)
+}
+
 /// The buffer size needed to decrypt `record`, which is a little more than its contents.
 pub fn opened_bytes(record: &[u8]) -> usize {
     record.len().saturating_sub(HEADER_BYTES + TAG_BYTES)
@@ -149,6 +154,23 @@ impl Key {
         if !self.cipher.open(nonce, header, hidden, tag, opened) {
             return Err(Error::Forged);
         }
+        self.unwrap(opened)
+    }
+
+    /// The same for the record that is `room[start..]`, which goes to the beginning of `room`. `start` is
+    /// at least [`MAX_BYTES`].
+    pub fn open_within(&mut self, room: &mut [u8], start: usize) -> Result<usize, Error> {
+        let header: [u8; HEADER_BYTES] = *room[start..].first_chunk().expect("it is a record");
+        let (hidden, &tag) = room[start + HEADER_BYTES..].split_last_chunk().ok_or(Error::Forged)?;
+        let (start, len, nonce) = (start + HEADER_BYTES, hidden.len(), self.next_nonce()?);
+        if !self.cipher.open_within(nonce, &header, &mut room[..start + len], start, tag) {
+            return Err(Error::Forged);
+        }
+        self.unwrap(&room[..len])
+    }
+
+    /// The length of a decrypted record's contents, without their type and padding.
+    fn unwrap(&mut self, opened: &[u8]) -> Result<usize, Error> {
         if opened.len() > CONTENT_BYTES + 1 {
             return Err(Error::NotTls);
         }

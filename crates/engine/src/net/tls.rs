@@ -13,9 +13,8 @@ use super::reader::{Intake, SocketReader};
 use super::records::Key;
 use super::socket::{Socket, Wait};
 
-/// The most bytes to read from the socket at once, so that they are still in the CPU's cache when
-/// decrypted.
-const INTAKE_BYTES: usize = 128 << 10;
+/// The most bytes to read ahead from the socket. A long body does not pass through there.
+const INTAKE_BYTES: usize = 20 << 10;
 
 /// A TLS handshake that has yet to run.
 pub struct Handshake {
