@@ -439,6 +439,9 @@ pub struct Stats {
     /// Bytes a second that the path to the destination carries when it is kept full. 0: not measured.
     #[serde(default)]
     pub path_rate: u64,
+    /// The path takes all that the source can send, so `path_rate` cannot be measured.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_source_bound: bool,
     /// Bytes a second that the guest dirties, of pages that have been sent.
     pub dirty_rate: u64,
     /// The auto-converge throttle: the percentage of time for which the vCPUs are now being
@@ -466,6 +469,13 @@ pub struct Stats {
     pub rounds: Vec<Round>,
     /// Bulk streams that were lost or stalled, and replaced.
     pub streams_replaced: u64,
+    /// Bulk streams that were taken over from earlier migrations, and needed no handshake.
+    #[serde(default)]
+    pub kept_streams: u64,
+    /// Bytes of RAM that the destination still had from a failed attempt. Of those, only the pages that
+    /// had changed were sent again.
+    #[serde(default)]
+    pub resumed_bytes: u64,
     /// How many times the migration made no progress for 2 s.
     #[serde(default)]
     pub stalls: u64,

@@ -24,6 +24,14 @@ pub const STALL: Duration = Duration::from_secs(2);
 /// The timeout of a handshake, and of a write that must not be lost.
 pub const CONNECTION: Duration = Duration::from_secs(3);
 
+/// How long a source keeps a finished move's bulk streams for its next move to that host. In a drain
+/// that comes within a second.
+pub const KEPT_STREAM: Duration = Duration::from_secs(3);
+
+/// How long a kept stream has to join a move, unless four new handshakes would take longer. It may have
+/// died unseen, and a new connection is then dialled in its place.
+pub const REJOIN: Duration = Duration::from_millis(250);
+
 /// The idle timeout before the commit, unless the postcopy timeout is shorter.
 pub const BEFORE_COMMIT: Duration = Duration::from_secs(10);
 

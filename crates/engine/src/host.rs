@@ -52,6 +52,7 @@ pub struct Host {
     /// How many of them have been dropped for lack of a thread.
     pub dropped_callers: Arc<AtomicUsize>,
     pub link: Link,
+    pub kept_streams: net::KeptStreams,
     pub cpus: Cpus,
     pub workers: Arc<WorkerPool>,
     /// See [`Engine::guard_with`](crate::Engine::guard_with).
@@ -76,6 +77,7 @@ impl Host {
             workers: cpus.confine(WorkerPool::new),
             cpus,
             link: Link::new(settings.bandwidth),
+            kept_streams: net::KeptStreams::default(),
             settings,
             listener,
             is_open: Arc::default(),

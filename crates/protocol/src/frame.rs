@@ -10,6 +10,7 @@
 //! Integers are little-endian. The header has a checksum of its own, so that a length is trusted
 //! before anything is allocated for it.
 
+use decant_sabotage::Sabotage;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -35,6 +36,15 @@ pub struct Label {
     pub migration: u64,
     /// The VM's epoch.
     pub epoch: u64,
+}
+
+impl Label {
+    /// Checks the label of a `frame` that came on a connection of this attempt, which may have served
+    /// others before.
+    pub fn admit(self, frame: Self) -> Result<(), Malformed> {
+        let is_own = frame == self || Sabotage::ForeignFrameTaken.is_on();
+        if is_own { Ok(()) } else { Err(Malformed::Foreign) }
+    }
 }
 
 /// What a body holds. Kinds 4, 6 and 7 are retired.

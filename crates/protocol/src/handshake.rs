@@ -77,6 +77,7 @@ impl Format {
                     crate::pages::LARGE_FRAMES,
                     message::RESERVATIONS,
                     message::IDLE_CORES,
+                    message::KEPT_STREAMS,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))

@@ -31,6 +31,9 @@ pub const IDLE_CORES: &str = "idle-cores";
 /// The feature by which a source asks for a guest that its destination cannot resume.
 pub const GIVE_BACK: &str = "give-back";
 
+/// The feature that lets a bulk stream [outlive its move](ToDestination::Release), and join another.
+pub const KEPT_STREAMS: &str = "kept-streams";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -53,6 +56,9 @@ pub enum ToDestination {
     Demand(Demand),
     /// With [`RESERVATIONS`]: this migration's claim from now on. Each later `Ping` renews it.
     Claim(Claim),
+    /// With [`KEPT_STREAMS`]: this is the move's last frame on the bulk stream that carries it. Only the
+    /// greeting of another move may follow.
+    Release,
 }
 
 impl ToDestination {

@@ -56,6 +56,12 @@ pub enum Sabotage {
     DigestOutlivesItsCopy,
     /// A compared chunk whose huge mapping is gone passes for clean, as the kernel may say of one.
     UnmappedChunkTrusted,
+    /// A frame that an earlier move left on a kept stream is taken for this move's.
+    ForeignFrameTaken,
+    /// A page that a failed attempt left is taken for the source's, whatever its digest.
+    RemnantTrusted,
+    /// A page that a failed attempt left passes for one of zeros, so a zero marker leaves it there.
+    RemnantPassesForZeros,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.

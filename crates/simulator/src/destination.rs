@@ -7,6 +7,7 @@ use decant_core::destination::{Action, ConnectionId, Destination, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
 use decant_core::{Carrier, Cause, MAX_CONNECTIONS};
+use decant_protocol::frame::Label;
 use decant_protocol::handover::destination::{Found as Probed, Step as DestinationStep};
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{ToDestination, ToSource};
@@ -18,6 +19,10 @@ use rand::RngExt;
 use crate::environment::Environment;
 use crate::event::{Call, Frame, Packet, Side, Socket, Wakeup};
 use crate::host::{Found, Host, Process};
+
+/// The labels of the run's move, and of the one that left its kept streams.
+const OWN: Label = Label { migration: 2, epoch: 1 };
+const EARLIER: Label = Label { migration: 1, epoch: 1 };
 
 pub struct DestinationHost {
     pub host: Host,
@@ -195,6 +200,17 @@ impl DestinationHost {
         let (agent, now) = (self.agent.as_mut().expect("it is awake"), env.instant());
         match (packet, agent.sockets.get(&socket).copied()) {
             (Packet::Hello { session, lane }, _) => self.on_hello(env, socket, session, lane),
+            (Packet::ToDestination(ToDestination::Release), Some(id)) => {
+                agent.sockets.remove(&socket);
+                agent.machine.on_broken(id);
+            }
+            (Packet::Foreign(frame), Some(id)) if OWN.admit(EARLIER).is_ok() => {
+                self.place(env, id, &frame)
+            }
+            (Packet::Foreign(_), _) => {
+                env.checker.usable.remove(&socket);
+                agent.close(env, socket);
+            }
             (Packet::ToDestination(message), Some(id)) => {
                 let is_ping = message == ToDestination::Ping;
                 agent.machine.on_message(id, message, now);

@@ -35,6 +35,7 @@ impl Environment {
         let mut rng = Rng::seed_from_u64(seed);
         let scenario = Scenario::draw(&mut rng);
         let scenario = if seed % 10 == 4 { scenario.streamed() } else { scenario };
+        let scenario = if seed % 3 == 1 { scenario.with_kept_streams(&mut rng) } else { scenario };
         Self::with(scenario, rng, is_traced)
     }
 

@@ -40,6 +40,8 @@ pub enum Packet {
     ToDestination(ToDestination),
     ToSource(ToSource),
     Pages(Frame),
+    /// Pages with the label of another move.
+    Foreign(Frame),
     /// A FIN or an RST.
     Closed,
 }

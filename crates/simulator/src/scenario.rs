@@ -40,6 +40,17 @@ pub struct Scenario {
     /// If not, the move is a proxy's, or the controller is of 39a7c91 and only resolves held copies.
     pub is_timed_by_controller: bool,
     pub faults: Vec<Fault>,
+    /// The streams that an earlier move between the two hosts has left.
+    pub kept_streams: Vec<KeptStream>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeptStream {
+    Sound,
+    /// No packet passes on it any more, and neither host knows.
+    Dead,
+    /// A frame of the earlier move follows this one's greeting, as if one of its threads still wrote there.
+    Haunted,
 }
 
 impl Scenario {
@@ -78,6 +89,7 @@ impl Scenario {
             is_rto_capped: rng.random_bool(0.8),
             is_timed_by_controller: has_controller && rng.random_bool(0.6),
             faults: Vec::new(),
+            kept_streams: Vec::new(),
         };
         this.faults =
             faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms), has_controller);
@@ -89,6 +101,14 @@ impl Scenario {
     pub fn streamed(self) -> Self {
         let parameters = self.parameters.for_stream();
         Self { carrier: Carrier::Qemu, parameters, is_domain: true, ..self }
+    }
+
+    /// The same, for a move that follows another between its hosts.
+    pub fn with_kept_streams(self, rng: &mut impl Rng) -> Self {
+        use KeptStream::{Dead, Haunted, Sound};
+        let count = rng.random_range(1..=self.parameters.streams.max(1));
+        let kinds = pick(rng, &[&[Sound][..], &[Sound, Sound, Dead, Haunted], &[Dead]]);
+        Self { kept_streams: (0..count).map(|_| pick(rng, kinds)).collect(), ..self }
     }
 
     /// The guest's RAM when the move begins.

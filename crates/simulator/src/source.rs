@@ -5,17 +5,21 @@ use std::time::Duration;
 
 use decant_core::recovery::Step;
 use decant_core::source::{Action, Input, Opened, PageEvent, Readings, Source};
-use decant_core::timeout::{CONNECTION, TICK};
+use decant_core::timeout::{CONNECTION, REJOIN, TICK};
 use decant_core::{Carrier, Cause, LocalState};
 use decant_protocol::handover::source::Step as SourceStep;
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{ToDestination, ToSource};
-use decant_protocol::{BatchId, PageSet, StreamId};
+use decant_protocol::pages::{Fill, Run};
+use decant_protocol::{BatchId, PageSet, Round, Span, StreamId};
 
 use crate::environment::Environment;
-use crate::event::{Call, Event, Packet, Side, Socket, Time, Wakeup, ms};
+use crate::event::{Call, Event, Frame, Packet, Side, Socket, Time, Wakeup, ms};
+use crate::faults::FOR_EVER;
 use crate::host::{Found, Host, Process};
+use crate::network::{Lanes, Loss};
 use crate::outbox::{self, Outbox};
+use crate::scenario::KeptStream;
 
 pub struct SourceHost {
     pub host: Host,
@@ -34,6 +38,7 @@ pub struct Agent {
     next_session: u64,
     sockets: BTreeMap<StreamId, Socket>,
     dials: BTreeMap<Socket, Dial>,
+    kept: Vec<(Socket, KeptStream)>,
     /// Where each large batch went, until it is acknowledged.
     large_batches: BTreeMap<BatchId, Socket>,
     has_workers: bool,
@@ -50,6 +55,8 @@ enum Dial {
     /// With its number, and when it began.
     Session(u64, Time),
     Member(StreamId),
+    /// A kept stream, with the session that it is to join.
+    Rejoin(StreamId, u64),
     Outcome(ToDestination),
 }
 
@@ -100,6 +107,7 @@ impl SourceHost {
             next_session: env.now.as_micros() as u64,
             sockets: BTreeMap::new(),
             dials: BTreeMap::new(),
+            kept: if self.host.agent_number == 0 { keep_streams(env) } else { Vec::new() },
             large_batches: BTreeMap::new(),
             has_workers: false,
             has_converged: !has_throttle,
@@ -133,7 +141,7 @@ impl SourceHost {
             Wakeup::Timer if env.now >= agent.next_readings => self.take_readings(env),
             Wakeup::Packet(socket, packet) => agent.on_packet(env, &self.host, socket, packet),
             Wakeup::DialTimeout(socket) => {
-                agent.fail_dial(env, socket, Cause::Connection("timed out".into()))
+                agent.fail_dial(env, &self.host, socket, Cause::Connection("timed out".into()))
             }
             Wakeup::Done(call) => {
                 let result = if self.host.is_alive() { Ok(()) } else { Err(Cause::GuestExited) };
@@ -275,7 +283,15 @@ impl SourceHost {
             (Action::SendOutcome(outcome), _) => {
                 agent.dial(env, host, Lane::Control, Dial::Outcome(outcome))
             }
-            (Action::Dial(id, lane), _) => agent.dial(env, host, lane, Dial::Member(id)),
+            (Action::Dial(id, lane), _) => agent.join(env, host, id, lane),
+            (Action::Release(id), _) => {
+                if env.checker.outcomes[Side::Destination as usize].is_some_and(|it| it.is_some()) {
+                    env.checker.violate(8, "a stream of a move that failed was kept for another");
+                }
+                if let Some(socket) = agent.sockets.remove(&id) {
+                    env.send(socket, Side::Source, Packet::ToDestination(ToDestination::Release));
+                }
+            }
             (Action::StartWorkers(_), None) => {}
             (Action::StartWorkers(finals), outbox) => {
                 let outbox = outbox.as_mut().expect("no session opens without an outbox");
@@ -310,11 +326,42 @@ fn can_read(env: &Environment, host: &Host) -> bool {
     host.is_alive() || !env.scenario.is_domain
 }
 
+/// Opens the streams that an earlier move has left.
+fn keep_streams(env: &mut Environment) -> Vec<(Socket, KeptStream)> {
+    let open = |kept| {
+        let (socket, _) = env.network.connect(Lane::Bulk(StreamId(0)), env.now);
+        if kept == KeptStream::Dead {
+            let (sockets, later) = (vec![socket], (socket, Lanes::default()));
+            let loss = Loss { sockets, later, towards: None, only_large: false, until: FOR_EVER };
+            env.network.losses.push(loss);
+        }
+        (socket, kept)
+    };
+    env.scenario.kept_streams.clone().into_iter().map(open).collect()
+}
+
 impl Agent {
+    /// Gives the session another connection: a kept stream, if that may stand in for the dial.
+    fn join(&mut self, env: &mut Environment, host: &Host, id: StreamId, lane: Lane) {
+        let is_first = self.machine.pool().is_some_and(|pool| !pool.is_replacement(id));
+        let Some((socket, kept)) = self.kept.pop_if(|_| is_first && lane == Lane::Bulk(id)) else {
+            return self.dial(env, host, lane, Dial::Member(id));
+        };
+        env.send(socket, Side::Source, Packet::Hello { session: self.session, lane });
+        if kept == KeptStream::Haunted {
+            let run = Run { span: Span::page(0), fill: Fill::Data };
+            let (round, batch, runs) =
+                (Round::LAST, BatchId(u32::MAX), vec![(run, vec![u32::MAX])]);
+            env.send(socket, Side::Source, Packet::Foreign(Frame { round, batch, runs }));
+        }
+        host.wake(env, REJOIN, Wakeup::DialTimeout(socket));
+        self.dials.insert(socket, Dial::Rejoin(id, self.session));
+    }
+
     fn dial(&mut self, env: &mut Environment, host: &Host, lane: Lane, dial: Dial) {
         let session = match dial {
             Dial::Session(..) | Dial::Outcome(_) => self.next_session,
-            Dial::Member(_) => self.session,
+            Dial::Member(_) | Dial::Rejoin(..) => self.session,
         };
         self.next_session += u64::from(lane == Lane::Control);
         let (socket, is_connected) = env.network.connect(lane, env.now);
@@ -324,21 +371,28 @@ impl Agent {
         self.dials.insert(socket, dial);
     }
 
-    fn fail_dial(&mut self, env: &mut Environment, socket: Socket, cause: Cause) {
+    fn fail_dial(&mut self, env: &mut Environment, host: &Host, socket: Socket, cause: Cause) {
         match self.dials.remove(&socket) {
             None => return,
             Some(Dial::Session(..)) => _ = self.machine.on_session(Err(cause), env.instant()),
             Some(Dial::Member(id)) => _ = self.machine.on_dialed(id, Err(cause), env.instant()),
-            Some(Dial::Outcome(_)) => {}
+            Some(Dial::Rejoin(id, session))
+                if session == self.session && self.machine.pool().is_some() =>
+            {
+                self.dial(env, host, Lane::Bulk(id), Dial::Member(id))
+            }
+            Some(Dial::Outcome(_) | Dial::Rejoin(..)) => {}
         }
         env.close(socket, Side::Source);
     }
 
-    fn on_handshake(&mut self, env: &mut Environment, socket: Socket, packet: Packet) {
+    fn on_handshake(&mut self, env: &mut Environment, host: &Host, socket: Socket, packet: Packet) {
         match (packet, &self.dials[&socket]) {
-            (Packet::Reply(Err(refusal)), _) => self.fail_dial(env, socket, refusal.into()),
-            (Packet::Closed, _) => self.fail_dial(env, socket, Cause::Connection("closed".into())),
-            (Packet::Reply(Ok(())), &Dial::Member(id)) => {
+            (Packet::Reply(Err(refusal)), _) => self.fail_dial(env, host, socket, refusal.into()),
+            (Packet::Closed, _) => {
+                self.fail_dial(env, host, socket, Cause::Connection("closed".into()))
+            }
+            (Packet::Reply(Ok(())), &(Dial::Member(id) | Dial::Rejoin(id, _))) => {
                 self.dials.remove(&socket);
                 if self.machine.on_dialed(id, Ok(()), env.instant()) {
                     let is_replacement =
@@ -376,7 +430,7 @@ impl Agent {
 
     fn on_packet(&mut self, env: &mut Environment, host: &Host, socket: Socket, packet: Packet) {
         if self.dials.contains_key(&socket) {
-            return self.on_handshake(env, socket, packet);
+            return self.on_handshake(env, host, socket, packet);
         }
         let Some((&id, _)) = self.sockets.iter().find(|(_, it)| **it == socket) else { return };
         let Packet::ToSource(message) = packet else {

@@ -227,6 +227,8 @@ struct StoredStats {
     transfer_rate: u64,
     #[serde(default)]
     path_rate: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    is_source_bound: bool,
     dirty_rate: u64,
     #[serde(default)]
     throttle_percent: u8,
@@ -243,6 +245,10 @@ struct StoredStats {
     #[serde(with = "super")]
     rounds: Vec<Round>,
     streams_replaced: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    kept_streams: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    resumed_bytes: u64,
     #[serde(default)]
     stalls: u64,
     #[serde(rename = "switchover")]

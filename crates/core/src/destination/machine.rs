@@ -263,8 +263,15 @@ impl Destination {
             (ToDestination::Step(peer, reason), session) => {
                 // A source that has lost its pages stays to hear what became of the guest.
                 let is_asking = peer == Peer::Lost && !self.handover.is_concluded();
-                if peer.is_over() && !is_asking && session.is_some() {
-                    self.close_session();
+                match session {
+                    // The source releases its streams or closes them, once it sees this host hang up.
+                    Some(session) if peer == Peer::Completed && self.handover.is_concluded() => {
+                        let ending = BTreeSet::from_iter(session.all_but_streams().chain([id]));
+                        ending.iter().for_each(|&id| _ = session.remove(id));
+                        self.closed.extend(ending);
+                    }
+                    Some(_) if peer.is_over() && !is_asking => self.close_session(),
+                    _ => {}
                 }
                 self.handle(Input::Heard(peer, reason), now);
                 if peer.is_over() && !std::mem::replace(&mut self.is_acknowledged, true) {

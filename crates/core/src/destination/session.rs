@@ -199,6 +199,13 @@ impl Session {
         self.open.keys().copied()
     }
 
+    /// The connections that have carried more than batches, and so can serve no other move.
+    pub fn all_but_streams(&self) -> impl Iterator<Item = ConnectionId> {
+        let is_stream =
+            |id| matches!(self.lane(id), Some(Lane::Bulk(_))) && Some(id) != self.control;
+        self.connections().filter(move |&id| !is_stream(id))
+    }
+
     pub fn connections_of(&self, stream: StreamId) -> impl Iterator<Item = ConnectionId> {
         self.connections().filter(move |id| self.open[id].lane == Lane::Bulk(stream))
     }

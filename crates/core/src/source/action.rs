@@ -62,6 +62,9 @@ pub enum Action {
     Retransmit(StreamId),
     /// Close a connection.
     Close(StreamId),
+    /// The move has no more use for this stream. If the destination can keep it too, send `Release` on it
+    /// and keep it for another move.
+    Release(StreamId),
     /// Try once to open a session only to send this message.
     SendOutcome(ToDestination),
 }

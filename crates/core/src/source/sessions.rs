@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use decant_protocol::handover::source::Step;
 use decant_protocol::handshake::Refusal;
 use decant_protocol::message::ToDestination;
 use decant_protocol::{PageSet, StreamId};
@@ -49,6 +50,8 @@ pub struct Sessions {
     pages: u32,
     current: Option<Session>,
     opening: Opening,
+    /// The destination has every page, so the session's streams may serve other moves.
+    has_completed: bool,
     next_id: StreamId,
     outputs: VecDeque<Output>,
 }
@@ -76,7 +79,8 @@ struct Session {
 impl Sessions {
     pub fn new(streams: u8, pages: u32, now: Instant) -> Self {
         let (opening, outputs) = (Opening::Allowed(now), VecDeque::new());
-        Self { streams, pages, current: None, opening, next_id: StreamId(0), outputs }
+        let (current, next_id) = (None, StreamId(0));
+        Self { streams, pages, current, opening, has_completed: false, next_id, outputs }
     }
 
     pub fn pool(&self) -> Option<&Pool> {
@@ -99,7 +103,12 @@ impl Sessions {
     /// Runs the timers, and opens a session if one `is_wanted` and the present one cannot recover.
     pub fn on_tick(&mut self, is_wanted: bool, ping_interval: Duration, now: Instant) {
         if let Opening::Finished(deadline) = self.opening {
-            if now >= deadline || self.pool().is_some_and(|pool| !pool.is_control_up()) {
+            let has_hung_up = self.pool().is_some_and(|pool| !pool.is_control_up());
+            if has_hung_up && self.has_completed {
+                let streams = self.current.iter().flat_map(|session| session.pool.sound_streams());
+                self.outputs.extend(streams.map(|id| Output::Act(Action::Release(id))));
+            }
+            if has_hung_up || now >= deadline {
                 self.close();
             }
             return;
@@ -177,6 +186,7 @@ impl Sessions {
     /// turns the close into a reset.
     pub fn finish(&mut self, outcome: ToDestination, now: Instant) {
         self.opening = Opening::Finished(now + timeout::CONNECTION);
+        self.has_completed = matches!(outcome, ToDestination::Step(Step::Completed, _));
         let action = match self.pool().filter(|pool| pool.is_control_up()) {
             Some(pool) => Action::Send(pool.control(), outcome),
             None => Action::SendOutcome(outcome),

@@ -1,7 +1,6 @@
 //! The thread of one incoming connection: it places pages, answers pings, and passes all other messages
 //! to the state machine.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -80,23 +79,28 @@ impl Incoming {
         })
     }
 
-    /// Serves the connection until it ends.
-    pub fn serve(&self, connection: Connection) {
+    /// Serves the connection until it ends, or until the source releases it, and then gives it back.
+    pub fn serve(self, connection: Connection) -> Option<Connection> {
         let connection = connection.with_timeout(Some(timeout::CONNECTION));
-        let Connection { sender, mut receiver, .. } = match self.lane {
+        let mut connection = match self.lane {
             Lane::Urgent => {
                 priority::raise();
                 connection.eager()
             }
             _ => connection.without_read_timeout(),
         };
-        let greeting = (self.lane == Lane::Control).then(|| self.greet(&sender, &mut receiver));
+        let Connection { sender, receiver, .. } = &mut connection;
+        let greeting = (self.lane == Lane::Control).then(|| self.greet(sender, receiver));
         self.machine.with(|destination| destination.on_greeted(self.id, greeting.as_ref()));
-        let Err(error) = self.receive(&sender, &mut receiver);
+        let Err(error) = self.receive(sender, receiver) else {
+            self.machine.leave(self.id);
+            return Some(connection);
+        };
         sender.close();
         if self.machine.leave(self.id) {
             tracing::info!(lane = ?self.lane, %error, "a connection ended");
         }
+        None
     }
 
     fn greet(&self, sender: &Sender, receiver: &mut Receiver) -> ToSource {
@@ -117,7 +121,8 @@ impl Incoming {
         self.arrival.upgrade().filter(|arrival| !arrival.is_closed())
     }
 
-    fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<Infallible, Error> {
+    /// Reads frames until the source releases the connection.
+    fn receive(&self, sender: &Sender, receiver: &mut Receiver) -> Result<(), Error> {
         loop {
             let is_large = receiver.is_next_large_message(Kind::IN_SESSION)?;
             if is_large && !self.machine.begin_large_message(self.id) {
@@ -135,8 +140,13 @@ impl Incoming {
                 None if is_large && !message::is_state(body) => {}
                 None => {
                     let message = message::decode(body)?;
-                    if message == ToDestination::MoveControl {
-                        receiver.allow_messages_of(usize::MAX);
+                    match (&message, self.lane) {
+                        (ToDestination::MoveControl, _) => receiver.allow_messages_of(usize::MAX),
+                        (ToDestination::Release, Lane::Bulk(_)) => return Ok(()),
+                        (ToDestination::Release, _) => {
+                            return Err(Malformed::Invalid("it releases no bulk stream").into());
+                        }
+                        _ => {}
                     }
                     self.handle(message, sender);
                 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Shutdown, TcpListener, TcpStream};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::connection::{Expected, Incoming};
 use super::standby::Holders;
 use crate::host::Host;
-use crate::net::{self, Connection, Error};
+use crate::net::{self, Connection, Error, MAX_KEPT_STREAMS};
 use crate::{Move, priority};
 
 /// Connections that belong to no session: those in their handshake, and those that ask for an outcome.
@@ -83,6 +83,7 @@ pub fn listen(
     let pending = Arc::new(Mutex::new(PendingHandshakes::new(MAX_PENDING)));
     let (take, taken) = crossbeam_channel::bounded(MAX_PENDING + MAX_EVICTED);
     let holders = Arc::new(Holders::default());
+    let idle_streams = Arc::new(AtomicUsize::new(0));
     loop {
         let accepted =
             listener.accept().and_then(|(socket, from)| Ok((socket.try_clone()?, socket, from)));
@@ -105,6 +106,7 @@ pub fn listen(
         let standby = if is_awaited { &standby.for_sources } else { &standby.for_others };
         let dropped_callers = &host.dropped_callers;
         let (host, arrivals, on_standby) = (host.clone(), arrivals.clone(), holders.clone());
+        let idle_streams = idle_streams.clone();
         let thread = standby.run("receive", move |is_on_standby| {
             let is_any_spared = || {
                 let moves = Vec::from_iter(arrivals.lock().values().map(|it| it.this.clone()));
@@ -113,14 +115,13 @@ pub fn listen(
             let greeted =
                 Connection::answer(socket, host.settings.identity.as_ref(), is_any_spared);
             if let Err(error) = greeted.and_then(|(connection, hello)| {
-                welcome(
-                    &host,
-                    &arrivals,
-                    slot,
-                    connection,
-                    &hello,
-                    is_on_standby.then_some(&on_standby),
-                )
+                let on_standby = is_on_standby.then_some(&*on_standby);
+                let released =
+                    welcome(&host, &arrivals, Some(slot), connection, &hello, on_standby)?;
+                let kept = released.filter(|_| !is_on_standby);
+                kept.map_or(Ok(()), |stream| {
+                    serve_later_moves(&host, &arrivals, &idle_streams, stream)
+                })
             }) {
                 tracing::debug!(%from, %error, "turned a caller away");
             }
@@ -148,16 +149,41 @@ impl Slot {
     }
 }
 
+/// Has a stream that its move has released join one move after another, while its source sends any.
+fn serve_later_moves(
+    host: &Host,
+    arrivals: &Arrivals,
+    idle_streams: &AtomicUsize,
+    mut stream: Connection,
+) -> Result<(), Error> {
+    loop {
+        let has_room = idle_streams.fetch_add(1, Relaxed) < MAX_KEPT_STREAMS;
+        let greeted = has_room.then(|| stream.answer_again());
+        idle_streams.fetch_sub(1, Relaxed);
+        let Some((connection, hello)) = greeted.transpose()? else { return Ok(()) };
+        // Only a new handshake, which checks the certificate in whole, may open a session.
+        if !matches!(hello.lane, Lane::Bulk(_)) {
+            return connection.sender.greet(&Reply::Err(Refusal::Session));
+        }
+        match welcome(host, arrivals, None, connection, &hello, None)? {
+            Some(released) => stream = released,
+            None => return Ok(()),
+        }
+    }
+}
+
+/// Serves a connection for the move that it has named. Gives it back if that move releases it. Only a new
+/// connection has a `slot`.
 fn welcome(
     host: &Host,
     arrivals: &Arrivals,
-    slot: Slot,
+    slot: Option<Slot>,
     connection: Connection,
     hello: &Hello,
     on_standby: Option<&Holders>,
-) -> Result<(), Error> {
+) -> Result<Option<Connection>, Error> {
     let connection = connection.with_timeout(Some(timeout::CONNECTION));
-    let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal));
+    let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal)).map(|()| None);
     let identified = identify(host, &connection, hello);
     // A revoked source gets in only with the ticket of a move whose VM would die without it.
     let is_spared =
@@ -173,8 +199,10 @@ fn welcome(
     };
     proof.iter().try_for_each(|proof| connection.sender.greet(proof))?;
     let _span = this.span().entered();
-    slot.pending.lock().authenticated(slot.from, &Principal::Host(this.attempt().source.clone()));
-    this.set_source_address(slot.from);
+    if let Some(Slot { pending, from, .. }) = &slot {
+        pending.lock().authenticated(*from, &Principal::Host(this.attempt().source.clone()));
+        this.set_source_address(*from);
+    }
     host.close_if_revoked(&connection, &this);
     let arrival = arrivals.lock().get(&this.id()).cloned();
     let accept = Reply::Ok(host.format_for(&this));
@@ -182,7 +210,7 @@ fn welcome(
         // Precopy can fail with no harm, and must leave those threads to the guests that wait.
         (Some(_), _) if on_standby.is_some() && !this.has_begun_handover() => {
             tracing::warn!("dropped a connection of precopy, since no thread can be started");
-            Ok(())
+            Ok(None)
         }
         (Some(Expected { relay, .. }), Lane::Relay(service)) => {
             let Some(relay) = relay else { return refuse(Refusal::Session) };
@@ -190,7 +218,7 @@ fn welcome(
             // The relay bounds its connections from here on.
             drop(slot);
             serve(&host.link);
-            Ok(())
+            Ok(None)
         }
         (Some(arrival), _) => {
             match Incoming::join(arrival, &host.link, hello, &connection.sender) {
@@ -200,8 +228,7 @@ fn welcome(
                     on_standby.inspect(|holders| holders.add(&connection.sender));
                     // A failure closes the connection, and serving it then frees its slot.
                     _ = connection.sender.greet(&accept);
-                    incoming.serve(connection);
-                    Ok(())
+                    Ok(incoming.serve(connection))
                 }
                 Err(refusal) => refuse(refusal),
             }
@@ -209,7 +236,7 @@ fn welcome(
         (None, _) => match this.step() {
             (Step::Destination(step), reason) if hello.lane == Lane::Control && step.is_over() => {
                 connection.sender.greet(&accept)?;
-                tell_outcome(&this, &ToSource::Step(step, reason), connection)
+                tell_outcome(&this, &ToSource::Step(step, reason), connection).map(|()| None)
             }
             _ => refuse(Refusal::Session),
         },

@@ -274,7 +274,7 @@ impl Scheduler {
     /// guest reserves the link too, since it would dirty many pages while other flows' frames
     /// drained.
     pub fn begin_handover(&mut self, id: FlowId, is_brief: bool, now: Instant) {
-        let until = self.handover_step(id, now);
+        let until = if self.needs_no_reservation(id) { now } else { self.handover_step(id, now) };
         let keeps_link = self.flows[&id].is_converging && self.needs_link(&self.flows[&id]);
         let flow = self.flow(id);
         flow.reservation.on_switchover();
@@ -287,6 +287,9 @@ impl Scheduler {
     /// Reserves the link for the pause. Returns whether other flows' frames, the last of which were
     /// sent at `since`, have drained, or have been waited for long enough.
     pub fn clear_link(&mut self, id: FlowId, since: Instant, now: Instant) -> bool {
+        if self.needs_no_reservation(id) && self.flows[&id].path_reserved_until <= since {
+            return true;
+        }
         let until = self.handover_step(id, now);
         let flow = self.flow(id);
         (flow.path_reserved_until, flow.link_reserved_until) = (until, until);
@@ -591,6 +594,15 @@ impl Scheduler {
     fn has_empty_sockets(&self, flow: &Flow) -> bool {
         let unnoticed = self.paths[&flow.to].estimator.rate() * HANDOVER_QUEUE.as_secs_f64();
         flow.queues.unacknowledged as f64 <= EMPTY_SOCKETS_BYTES.max(unnoticed)
+    }
+
+    /// Whether a pause would gain nothing if the others stopped: its guest is cool, and its pings meet no queue.
+    fn needs_no_reservation(&self, id: FlowId) -> bool {
+        let (flow, path) = (&self.flows[&id], self.path_of(id));
+        let rtt = path.estimator.smoothed_rtt().max(path.estimator.latest_rtt().0);
+        !(flow.is_converging || flow.reservation.is_pending() || flow.reservation.is_granted())
+            && path.is_only_source()
+            && rtt <= path.estimator.min_rtt() + HANDOVER_QUEUE
     }
 
     fn handover_step(&self, id: FlowId, now: Instant) -> Instant {

@@ -1,6 +1,7 @@
 //! Frames over TCP, with or without TLS.
 
 mod cipher;
+mod kept;
 mod poller;
 mod reader;
 mod records;
@@ -22,6 +23,7 @@ use rustls::pki_types::CertificateDer;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::kept::{FarEnd, KeptStreams, MAX_KEPT_STREAMS};
 pub use self::poller::Poller;
 use self::reader::SocketReader;
 pub use self::socket::listen;
@@ -136,8 +138,12 @@ impl Connection {
             true => return Err(revoked()),
             false => this.sender.greet(hello)?,
         }
-        let reply = handshake::decode(this.receiver.frame(&[Kind::Handshake])?.1)?;
+        let reply = this.read_reply()?;
         Ok((this, reply))
+    }
+
+    pub fn read_reply(&mut self) -> Result<Reply, Error> {
+        Ok(handshake::decode(self.receiver.frame(&[Kind::Handshake])?.1)?)
     }
 
     fn exchange_proofs(&mut self, hello: &Hello) -> Result<(), Error> {
@@ -175,10 +181,16 @@ impl Connection {
             tls::Handshake::of_server(&config)
         });
         let mut this = Self::new(socket, tls, Label { migration: 0, epoch: 0 }, wait)?;
-        let (header, body) = this.receiver.any_frame(&[Kind::Handshake])?;
-        let hello = handshake::decode(body)?;
-        (this.sender.label, this.receiver.label) = (header.label, header.label);
+        let hello = this.read_hello()?;
         Ok((this, hello))
+    }
+
+    /// Also takes the label of the move that the greeting names.
+    fn read_hello(&mut self) -> Result<Hello, Error> {
+        let (header, body) = self.receiver.any_frame(&[Kind::Handshake])?;
+        let hello = handshake::decode(body)?;
+        (self.sender.label, self.receiver.label) = (header.label, header.label);
+        Ok(hello)
     }
 
     fn new(
@@ -231,8 +243,10 @@ impl Connection {
         is_spared: impl FnOnce() -> bool + Send + 'static,
     ) {
         let Some(peer) = self.peer.clone() else { return };
-        identity.on_revocation(peer, &self.sender.socket, |socket| {
-            if !is_spared() {
+        let socket = Arc::downgrade(&self.sender.socket);
+        // The writer stands for this move's use of the socket, which may outlive that.
+        identity.on_revocation(peer, &self.sender.writer, move |_| {
+            if let Some(socket) = socket.upgrade().filter(|_| !is_spared()) {
                 socket.close();
             }
         });
@@ -398,7 +412,8 @@ impl Receiver {
     pub fn frame(&mut self, kinds: &[Kind]) -> Result<(Header, &[u8]), Error> {
         let label = self.label;
         let (header, body) = self.any_frame(kinds)?;
-        if header.label == label { Ok((header, body)) } else { Err(Malformed::Foreign.into()) }
+        label.admit(header.label)?;
+        Ok((header, body))
     }
 
     pub fn message<T: DeserializeOwned>(&mut self) -> Result<T, Error> {

@@ -102,7 +102,8 @@ impl SocketReader {
                 && length <= sealed.len()
             {
                 let record = &mut room[opened..sealed.start + length];
-                opened += key.open_within(record, sealed.start - opened).map_err(io::Error::other)?;
+                opened +=
+                    key.open_within(record, sealed.start - opened).map_err(io::Error::other)?;
                 sealed.start += length;
             }
             // No whole record among so few bytes can hold more than is wanted.

@@ -161,7 +161,8 @@ impl Key {
     /// at least [`MAX_BYTES`].
     pub fn open_within(&mut self, room: &mut [u8], start: usize) -> Result<usize, Error> {
         let header: [u8; HEADER_BYTES] = *room[start..].first_chunk().expect("it is a record");
-        let (hidden, &tag) = room[start + HEADER_BYTES..].split_last_chunk().ok_or(Error::Forged)?;
+        let (hidden, &tag) =
+            room[start + HEADER_BYTES..].split_last_chunk().ok_or(Error::Forged)?;
         let (start, len, nonce) = (start + HEADER_BYTES, hidden.len(), self.next_nonce()?);
         if !self.cipher.open_within(nonce, &header, &mut room[..start + len], start, tag) {
             return Err(Error::Forged);

@@ -7,17 +7,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use decant_core::{Carrier, timeout};
+use decant_protocol::StreamId;
 use decant_protocol::cast::micros;
 use decant_protocol::frame::{Malformed, TLS_INTEGRITY};
 use decant_protocol::handover::destination::Step as Peer;
-use decant_protocol::handshake::{Hello, Lane};
+use decant_protocol::handshake::{Hello, Lane, Reply};
 use decant_protocol::message::{self, Reason, ToDestination, ToSource};
 use decant_vmm::Invitation;
 
 use super::deltas::Encoder;
 use crate::host::Host;
 use crate::link::Flow;
-use crate::net::{self, Connection};
+use crate::net::{self, Connection, FarEnd};
 use crate::relay::Streams;
 use crate::{Error, Move};
 
@@ -116,28 +117,82 @@ impl Dialer {
 
     /// Also gives the features agreed.
     pub fn dial(&self, session: u64, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
-        let (attempt, format) = (self.this.attempt(), self.host.format_for(&self.this));
-        let hello = Hello {
-            format: format.clone(),
-            ticket: attempt.ticket.clone(),
-            pages: self.this.pages(),
-            session,
-            lane,
-            delta_key: Some(self.deltas.key),
-            regions: self.this.regions(),
-        };
+        let hello = self.hello(session, lane);
         let identity = self.host.settings.identity.as_ref();
-        let (mut connection, reply) = Connection::dial(
+        let (connection, reply) = Connection::dial(
             self.address,
-            &attempt.destination,
+            &self.this.attempt().destination,
             identity,
             self.this.label(),
             &hello,
             self.this.has_begun_handover(),
         )?;
         self.host.close_if_revoked(&connection, &self.this);
-        let theirs = reply?;
-        let features = format.agree(&theirs)?;
+        self.accept(connection, &hello, reply)
+    }
+
+    /// Where a session's control connection leads.
+    pub fn far_end(&self, control: &Connection) -> FarEnd {
+        control.far_end(self.address)
+    }
+
+    /// Gives a stream that this move has done with to the host, for its next move.
+    pub fn release(&self, stream: Connection) {
+        self.host.kept_streams.release(self.address, stream);
+    }
+
+    /// A stream that an earlier move left, for [`Self::rejoin`].
+    pub fn take_kept(&self, far_end: &FarEnd) -> Option<Connection> {
+        self.host.kept_streams.take(far_end, self.this.label())
+    }
+
+    /// Has kept streams join a session by `deadline`, all in one round trip. `None` is one that has not.
+    pub fn rejoin(
+        &self,
+        session: u64,
+        streams: Vec<(StreamId, Connection)>,
+        deadline: Instant,
+    ) -> Vec<(StreamId, Option<Connection>)> {
+        let greet = |(id, stream): (StreamId, Connection)| {
+            let (stream, hello) =
+                (stream.with_deadline(deadline), self.hello(session, Lane::Bulk(id)));
+            // In this order, so that no revocation falls between the two.
+            self.host.close_if_revoked(&stream, &self.this);
+            let is_greeted = !stream.is_revoked(self.host.settings.identity.as_ref())
+                && stream.sender.greet(&hello).is_ok();
+            (id, is_greeted.then_some((stream, hello)))
+        };
+        let join = |(mut stream, hello): (Connection, Hello)| {
+            let far_end = self.far_end(&stream);
+            let reply =
+                stream.read_reply().inspect_err(|_| self.host.kept_streams.forget(&far_end));
+            let (stream, _) = self.accept(stream, &hello, reply.ok()?).ok()?;
+            self.this.stats(|stats| stats.kept_streams += 1);
+            Some(stream)
+        };
+        let greeted = Vec::from_iter(streams.into_iter().map(greet));
+        greeted.into_iter().map(|(id, greeted)| (id, greeted.and_then(join))).collect()
+    }
+
+    fn hello(&self, session: u64, lane: Lane) -> Hello {
+        Hello {
+            format: self.host.format_for(&self.this),
+            ticket: self.this.attempt().ticket.clone(),
+            pages: self.this.pages(),
+            session,
+            lane,
+            delta_key: Some(self.deltas.key),
+            regions: self.this.regions(),
+        }
+    }
+
+    fn accept(
+        &self,
+        mut connection: Connection,
+        &Hello { ref format, lane, .. }: &Hello,
+        reply: Reply,
+    ) -> Result<(Connection, BTreeSet<String>), Error> {
+        let features = format.agree(&reply?)?;
         if features.contains(TLS_INTEGRITY) {
             connection.rely_on_tls();
         }

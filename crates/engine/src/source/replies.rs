@@ -48,6 +48,10 @@ impl Replies {
         }
     }
 
+    pub fn into_connection(self) -> Connection {
+        self.connection
+    }
+
     /// Reads messages until the connection ends, on a thread that is not the runner.
     pub fn receive_all(&mut self) -> Result<Infallible, Error> {
         loop {

@@ -47,6 +47,8 @@ enum Event {
     Input(Input),
     Opened(Result<Opening, Error>),
     Dialed(StreamId, Lane, Result<Connection, Error>),
+    /// A kept stream has not joined the session of this number.
+    NotRejoined(u64, StreamId),
     Dequeued,
     Converged,
     Streamed(Duration),
@@ -89,6 +91,8 @@ pub struct Runner {
     session: Option<Session>,
     /// The jobs of earlier sessions, which must end before the next session's workers start.
     stopping: Vec<Job>,
+    /// Kept streams that stand in for dials. One thread greets on all of them.
+    rejoining: Vec<(StreamId, Connection)>,
     precopy: Option<JoinHandle<()>>,
     /// For QEMU's own stream: where it is to go, and how it fares.
     invitation: Option<Invitation>,
@@ -129,6 +133,7 @@ impl Runner {
             claim: None,
             session: None,
             stopping: Vec::new(),
+            rejoining: Vec::new(),
             precopy: None,
             invitation: None,
             progress: Arc::default(),
@@ -236,6 +241,8 @@ impl Runner {
                 let (status, is_finished) = (locked.source.status(), locked.source.is_finished());
                 drop(locked);
                 self.claim.take_if(|_| status.downtime.is_some() || status.phase.is_over());
+                self.rejoin();
+                self.claim.take_if(|_| status.phase.is_over());
                 self.publisher.publish(status, self.outbox.as_deref());
                 return is_finished;
             };
@@ -315,13 +322,11 @@ impl Runner {
                 session.start_workers(&self.workers, stopping, finals);
             }
             Action::CloseSession => self.close_session(),
-            Action::Dial(id, lane) => {
-                let (dialer, session) = (self.dialer.clone(), self.session().number);
-                self.dial(
-                    move || dialer.dial(session, lane).map(|it| it.0),
-                    move |result| Event::Dialed(id, lane, result),
-                );
-            }
+            Action::Dial(id, lane) => match self.session().take_kept(id, lane) {
+                Some(stream) => self.rejoining.push((id, stream)),
+                None => self.dial_member(id, lane),
+            },
+            Action::Release(id) => self.session().release(id),
             Action::Send(id, message) => self.session().send(id, &message),
             Action::Retransmit(id) => {
                 self.outbox.iter().for_each(|outbox| outbox.retransmit(|stream| stream == id))
@@ -350,6 +355,11 @@ impl Runner {
             Event::Dialed(id, _, Err(error)) => {
                 self.machine.lock().source.on_dialed(id, Err(error.into()), now);
             }
+            Event::NotRejoined(number, id) => {
+                if self.session.as_ref().is_some_and(|session| session.number == number) {
+                    self.dial_member(id, Lane::Bulk(id));
+                }
+            }
             Event::Dequeued => {
                 self.publisher.restart_transfer_rate();
                 self.machine.lock().source.on_dequeued(now);
@@ -363,6 +373,32 @@ impl Runner {
         let (dialer, has_pages) = (self.dialer.clone(), !self.lacks_pages());
         let open = move || if has_pages { dialer.open_session() } else { Err(Error::NoPages) };
         self.dial(open, Event::Opened);
+    }
+
+    fn dial_member(&mut self, id: StreamId, lane: Lane) {
+        let (dialer, session) = (self.dialer.clone(), self.session().number);
+        self.dial(
+            move || dialer.dial(session, lane).map(|it| it.0),
+            move |result| Event::Dialed(id, lane, result),
+        );
+    }
+
+    fn rejoin(&mut self) {
+        let streams = std::mem::take(&mut self.rejoining);
+        let Some(session) = self.session.as_ref().filter(|_| !streams.is_empty()) else { return };
+        let (number, deadline) = (session.number, Instant::now() + session.rejoin_timeout);
+        let (dialer, ids) = (self.dialer.clone(), Vec::from_iter(streams.iter().map(|it| it.0)));
+        let rejoin = self.reporting(move |report: &dyn Fn(Event)| {
+            for (id, stream) in dialer.rejoin(number, streams, deadline) {
+                report(match stream {
+                    Some(stream) => Event::Dialed(id, Lane::Bulk(id), Ok(stream)),
+                    None => Event::NotRejoined(number, id),
+                });
+            }
+        });
+        if decant_threads::spawn("dial", rejoin).is_err() {
+            ids.into_iter().for_each(|id| self.dial_member(id, Lane::Bulk(id)));
+        }
     }
 
     /// Before the commit a dial never takes the spare thread, where it could hold up a resume.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, TryRecvError};
-use decant_core::Cause;
+use decant_core::{Cause, timeout};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{RESERVATIONS, ToDestination};
+use decant_protocol::message::{KEPT_STREAMS, RESERVATIONS, ToDestination};
 use decant_protocol::{PageSet, StreamId};
 use decant_threads::{Queue, Reserved};
 
@@ -19,7 +19,7 @@ use super::outbox::Outbox;
 use super::replies::Replies;
 use super::worker::Workers;
 use crate::moves::Cancel;
-use crate::net::{Connection, WeakSender};
+use crate::net::{Connection, FarEnd, WeakSender};
 use crate::priority;
 
 /// How often the link is told what the sockets hold.
@@ -62,6 +62,10 @@ pub struct Session {
     /// The control connection that the status shows.
     control: StreamId,
     next_reading: Instant,
+    /// Where its streams lead, if the destination keeps streams.
+    far_end: Option<FarEnd>,
+    /// How long a kept stream has to join it.
+    pub rejoin_timeout: Duration,
 }
 
 impl Session {
@@ -74,6 +78,9 @@ impl Session {
     ) -> Self {
         let mut this = Self {
             number: opening.session,
+            far_end: (opening.features.contains(KEPT_STREAMS))
+                .then(|| dialer.far_end(&opening.control)),
+            rejoin_timeout: timeout::REJOIN.max(4 * opening.setup).min(timeout::CONNECTION),
             workers: Workers::new(machine, dialer, outbox, opening.features).into(),
             jobs: Vec::new(),
             replies: BTreeMap::new(),
@@ -179,6 +186,24 @@ impl Session {
         self.replies.remove(&id);
         let sender = self.workers.machine.lock().remove(id);
         sender.inspect(|sender| sender.close());
+    }
+
+    /// A stream that an earlier move left, to stand in for the dial of stream `id`. A replacement is always
+    /// new, since what ended one stream may have ended those too.
+    pub fn take_kept(&self, id: StreamId, lane: Lane) -> Option<Connection> {
+        let Workers { machine, dialer, .. } = &*self.workers;
+        let is_first = machine.lock().source.pool().is_some_and(|pool| !pool.is_replacement(id));
+        dialer.take_kept(self.far_end.as_ref().filter(|_| is_first && lane == Lane::Bulk(id))?)
+    }
+
+    /// Leaves a stream to the host's next move, if the destination keeps streams.
+    pub fn release(&mut self, id: StreamId) {
+        if self.far_end.is_some()
+            && let Some(replies) = self.replies.remove(&id)
+        {
+            self.workers.machine.lock().remove(id);
+            self.workers.dialer.release(replies.into_connection());
+        }
     }
 
     /// Closes every connection. Gives the jobs, which end soon.

@@ -690,6 +690,15 @@ impl Pool {
             || self.open.get(&self.control).is_some_and(|it| it.lane == Lane::Urgent)
     }
 
+    /// The bulk streams that another move could take over: those that work, and on which the destination
+    /// has nothing to say.
+    pub(super) fn sound_streams(&self) -> impl Iterator<Item = StreamId> {
+        let is_sound = |member: &Member| {
+            member.is_trusted() && !member.is_pong_due && !member.may_hold_answers
+        };
+        self.bulk_streams().filter(move |(_, member)| is_sound(member)).map(|(id, _)| id)
+    }
+
     /// Whether a connection replaces one that failed.
     pub fn is_replacement(&self, id: StreamId) -> bool {
         id >= self.first_replacement
