@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use decant_api::{Bandwidth, LIBVIRT};
 use decant_domain::Libvirt;
-use decant_engine::ZeroPages;
+use decant_engine::{Retention, ZeroPages};
 use decant_trust::{Identity, Principal};
 use decant_vmm::Launcher;
 use decant_vmm::cgroup::Cgroups;
@@ -59,6 +60,10 @@ pub struct Config {
     // limit (one run) against 0.598 (journal/past-results.md). Set it if someone can both feed a guest data
     // and watch its moves. See journal/compression.md for what is given up.
     pub compression: Option<bool>,
+    /// For how many seconds the pages of a failed incoming move are kept for its retry. 0 keeps none.
+    pub remnant_s: Option<u32>,
+    /// A failed move that had brought less RAM than this leaves none.
+    pub remnant_min_mib: Option<u32>,
     /// The CPUs that migrations may use. An empty list allows all.
     // Keeps migrations off the vCPUs' cores; what guests gain was not measured. Off because the
     // layout is each host's own, and fewer cores compress less. Set it where vCPUs are pinned. See
@@ -115,6 +120,13 @@ impl Vmms {
 }
 
 impl Config {
+    pub(crate) fn retention(&self) -> Retention {
+        Retention {
+            lifetime: Duration::from_secs(self.remnant_s.unwrap_or(300).into()),
+            min_bytes: u64::from(self.remnant_min_mib.unwrap_or(512)) << 20,
+        }
+    }
+
     /// Reads a TOML file.
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {

@@ -76,7 +76,23 @@ impl HostState {
         let (vmm, moving, mover, stop_reason) = Default::default();
         self.runtimes.insert(name.clone(), VmRuntime { vm_dir, vmm, moving, mover, stop_reason });
         self.inventory.entries.insert(name, entry);
+        self.evict_remnants();
         self.changes.send_replace(());
+    }
+
+    /// Failed attempts' pages may take only the room that no VM has booked. Those of a VM that is arriving
+    /// again are part of its booking.
+    fn evict_remnants(&self) {
+        let room_mib = self.inventory.free_mib().min(self.space_mib().unwrap_or(0));
+        let is_arriving = |name: &str| {
+            self.inventory.entries.get(name).is_some_and(|it| it.state == CopyState::Incoming)
+        };
+        if let Some(evicted) =
+            self.engine.evict_remnants(room_mib.saturating_mul(1 << 20), &is_arriving)
+        {
+            let freeing = self.freeing.clone();
+            BACKGROUND.run("free", move || drop((evicted, freeing)));
+        }
     }
 
     /// Attaches a VMM to an entry, and starts a thread that polls the VMM until it exits.
@@ -312,7 +328,7 @@ impl HostState {
         Some(moving.find(|entry| entry.attempt == Some(id))?.spec.name.clone())
     }
 
-    /// What the tmpfs can spare once every RAM file on it is fully grown.
+    /// What the tmpfs can spare once every RAM file on it is fully grown, and failed attempts' have made way.
     pub fn space_mib(&self) -> io::Result<u64> {
         let living = self.inventory.entries.iter();
         let living = living.filter(|(_, entry)| !entry.has_failed() && entry.kind != Kind::Libvirt);
@@ -323,7 +339,8 @@ impl HostState {
         // Read the growth before the free space, so that a file that grows meanwhile counts twice
         // rather than not at all.
         let growth = growth.sum();
-        Ok(self.files.free_mib()?.saturating_sub(growth))
+        let free_mib = self.files.free_mib()?;
+        Ok(free_mib.saturating_add(self.engine.remnant_file_bytes() >> 20).saturating_sub(growth))
     }
 
     pub fn is_freeing(&self) -> bool {

@@ -179,6 +179,7 @@ pub async fn run(
         on_change: Arc::new(move || announce.send_replace(())),
     })?;
     engine.guard_with(guard_arguments);
+    engine.keep_remnants(config.retention());
     decant_memory::injector::start_with(guard_arguments);
     if config.vmm.libvirt.is_some() {
         domains::passed_on::check_none_open()?;

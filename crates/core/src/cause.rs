@@ -101,6 +101,12 @@ impl Cause {
         reason.map_or(Self::PeerConfused, Self::PeerGaveUp)
     }
 
+    /// Whether a destination whose attempt ended so should keep its pages for another try. Not after an
+    /// operator's cancel, nor if this host's own memory may have failed.
+    pub fn invites_retry(&self) -> bool {
+        !matches!(self, Self::Host(_) | Self::PeerGaveUp(Reason { cancelled: true, .. }))
+    }
+
     /// The cause as the peer is told it.
     pub fn reason(&self) -> Reason {
         Reason { cancelled: self.kind() == FailureKind::Cancelled, text: self.to_string() }

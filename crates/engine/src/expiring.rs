@@ -51,6 +51,10 @@ impl<T: Send + 'static> Expiring<T> {
         taken
     }
 
+    pub fn sum(&self, measure: impl Fn(&T) -> u64) -> u64 {
+        self.0.lock().kept.iter().map(|(thing, _)| measure(thing)).sum()
+    }
+
     fn expire(&self) {
         loop {
             let (mut state, now) = (self.0.lock(), Instant::now());

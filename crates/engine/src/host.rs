@@ -21,6 +21,7 @@ use crate::link::Link;
 use crate::moves::Cancel;
 use crate::record::{self, Record};
 use crate::worker_pool::WorkerPool;
+use crate::remnants::Remnants;
 use crate::{Error, Guest, Move, net};
 
 /// An engine's configuration.
@@ -53,6 +54,7 @@ pub struct Host {
     pub dropped_callers: Arc<AtomicUsize>,
     pub link: Link,
     pub kept_streams: net::KeptStreams,
+    pub remnants: Arc<Remnants>,
     pub cpus: Cpus,
     pub workers: Arc<WorkerPool>,
     /// See [`Engine::guard_with`](crate::Engine::guard_with).
@@ -78,6 +80,7 @@ impl Host {
             cpus,
             link: Link::new(settings.bandwidth),
             kept_streams: net::KeptStreams::default(),
+            remnants: Arc::default(),
             settings,
             listener,
             is_open: Arc::default(),

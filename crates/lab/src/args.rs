@@ -491,6 +491,11 @@ pub struct Testbed {
     // agents compress by default. Use it after changing a codec. See journal/compression.md.
     #[arg(long)]
     no_compression: bool,
+    /// Have the agents keep a failed attempt's pages for its retry, however few they are
+    // Lets small guests test resumed attempts; `chaos` always does. Off because agents keep only 512 MiB
+    // or more by default. See journal/resuming-a-failed-attempt.md.
+    #[arg(long)]
+    small_remnants: bool,
     /// Leave receive packet steering off, so that the links reorder packets
     // Keeps the receive path in the CPU figures; by how much was not measured. Off because
     // reordering then had 3 to 4% of a drain's bytes resent. Use it to compare with figures from
@@ -532,6 +537,7 @@ impl Testbed {
             unthrottled: self.unthrottled,
             rps: !self.no_rps,
             compression: !self.no_compression,
+            keeps_small_remnants: self.small_remnants,
             debian: self.debian,
             ..options
         })

@@ -178,6 +178,11 @@ impl Ram {
         })
     }
 
+    /// How much memory its shared files take.
+    pub fn allocated_bytes(&self) -> Result<u64, Error> {
+        self.files().map(SharedFile::allocated_bytes).sum()
+    }
+
     /// How much memory each shared file has: its `st_blocks`.
     pub fn footprint(&self) -> Result<Vec<u64>, Error> {
         self.files().map(SharedFile::footprint).collect()
@@ -274,6 +279,16 @@ impl Ram {
 
     pub(crate) fn split(&self, span: Span) -> impl Iterator<Item = Piece<'_, Part>> {
         self.0.split(span)
+    }
+
+    /// Frees the memory of pages in shared files, which then read as zeros.
+    pub fn discard(&self, span: Span) -> Result<(), Error> {
+        self.0.split(span).try_for_each(|piece| piece.file().discard(piece.local))
+    }
+
+    /// Whether all of it is in shared files of ordinary memory, which outlive the VMM and reserve nothing.
+    pub fn is_on_tmpfs(&self) -> bool {
+        self.regions().all(|piece| piece.region.shared_file().is_some() && !piece.region.is_hugetlb)
     }
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {

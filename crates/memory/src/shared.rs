@@ -95,6 +95,12 @@ impl SharedFile {
         if self.is_emptied.load(Ordering::SeqCst) { Err(Error::Emptied) } else { Ok(()) }
     }
 
+    pub fn allocated_bytes(&self) -> Result<u64, Error> {
+        let metadata =
+            self.file.metadata().map_err(Error::trying("inspect the guest's RAM file"))?;
+        Ok(metadata.blocks() * 512)
+    }
+
     /// Clears the mtime, so that a later punch shows, and gives the count of blocks.
     pub fn footprint(&self) -> Result<u64, Error> {
         self.file.set_modified(UNIX_EPOCH).map_err(Error::trying("mark the guest's RAM file"))?;

@@ -145,7 +145,8 @@ impl Hasher {
     ) -> Result<(), Mismatch> {
         let mut hashes = self.hash(copy);
         let is_right_base = hashes.name() == delta.base.get();
-        let is_checked = is_right_base || !Sabotage::accepts_any_base();
+        let is_trusted = Sabotage::RemnantTrusted.is_on() && blocks.is_empty();
+        let is_checked = is_right_base || !(Sabotage::accepts_any_base() || is_trusted);
         if is_checked && !is_right_base {
             return Err(Mismatch::Base);
         }
@@ -176,6 +177,11 @@ impl Hashes {
     pub fn signature(&self) -> Signature {
         let tags = self.blocks.map(|[low, high, ..]| u16::from_le_bytes([low, high]));
         Signature { name: self.name(), tags }
+    }
+
+    /// The delta that carries no block, and fits only a page that is this copy already.
+    pub fn as_is(&self) -> Delta {
+        Delta { changed: U16::ZERO, base: self.name().into(), digest: self.page }
     }
 
     /// The delta that turns `base` into this copy.

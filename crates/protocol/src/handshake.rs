@@ -78,6 +78,7 @@ impl Format {
                     message::RESERVATIONS,
                     message::IDLE_CORES,
                     message::KEPT_STREAMS,
+                    message::REMNANTS,
                     WIDELZ_CLASSES,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))

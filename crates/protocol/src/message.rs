@@ -34,6 +34,9 @@ pub const GIVE_BACK: &str = "give-back";
 /// The feature that lets a bulk stream [outlive its move](ToDestination::Release), and join another.
 pub const KEPT_STREAMS: &str = "kept-streams";
 
+/// The feature by which a destination tells what it [holds](ToSource::Holds) from a failed attempt.
+pub const REMNANTS: &str = "remnants";
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -108,6 +111,9 @@ pub enum ToSource {
     /// With [`IDLE_CORES`]: how many of the destination's cores have been idle lately, in hundredths. It
     /// follows a pong every 50 ms, once Zstandard has been used.
     IdleCores(u32),
+    /// With [`REMNANTS`] and [deltas](crate::delta): a failed attempt has left copies of these pages. So
+    /// each may first go as a delta with no blocks, which is refused unless its digest fits.
+    Holds(Vec<Span>),
 }
 
 /// One migration's part in reserving a host's link for a pause.

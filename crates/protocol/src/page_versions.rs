@@ -23,7 +23,11 @@ const UNKNOWN: Round = Round(Round::FINAL.0 - 1);
 /// The versions of one 2 MiB chunk's pages. The caller keeps the chunk locked while it copies pages
 /// in.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct PageVersions([Round; CHUNK_PAGES as usize]);
+pub struct PageVersions {
+    rounds: [Round; CHUNK_PAGES as usize],
+    /// Its blank pages hold whatever a failed attempt left, in place of zeros.
+    has_remnant: bool,
+}
 
 /// Pages that a frame may overwrite.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +41,8 @@ pub struct Claim {
 /// What the destination has for a delta to patch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Base {
-    /// An older copy that this agent staged. The delta itself tells whether it is the right one.
+    /// An older copy that this agent staged, or a failed attempt left. The delta itself tells whether it
+    /// is the right one.
     Staged,
     /// Nothing, or whatever an earlier agent left. The delta is refused.
     Missing,
@@ -48,19 +53,39 @@ pub enum Base {
 impl PageVersions {
     /// The versions of a chunk of a newly made RAM file.
     pub fn fresh() -> Self {
-        Self([BLANK; _])
+        Self { rounds: [BLANK; _], has_remnant: false }
     }
 
     /// The versions of a chunk after an agent's restart, when only the final pages are known.
     pub fn recovered(finals: impl IntoIterator<Item = Span>) -> Self {
-        let mut versions = Self([UNKNOWN; _]);
+        let mut versions = Self { rounds: [UNKNOWN; _], has_remnant: false };
         finals.into_iter().for_each(|span| versions.rounds(span).fill(Round::FINAL));
         versions
+    }
+
+    /// Gives the pages of `chunk` that were never staged, into which the caller may then copy what a failed
+    /// attempt left. Nothing vouches for those copies, so they serve only as bases for deltas, whose digests
+    /// do. None can be kept as clean, and a zero marker has to overwrite them.
+    pub fn adopt_remnant(&mut self, chunk: Span) -> Vec<Span> {
+        self.has_remnant = true;
+        let mut next = chunk.start;
+        let runs = self.rounds(chunk).chunk_by(|a, b| a == b).map(|alike| {
+            let start = next;
+            next += narrow::<u32, _>(alike.len());
+            (alike[0] == BLANK).then_some(Span::new(start, next))
+        });
+        runs.flatten().collect()
+    }
+
+    /// Whether any page was staged, or left by a failed attempt.
+    pub fn holds_pages(&self) -> bool {
+        self.has_remnant || self.rounds.iter().any(|&round| round != BLANK)
     }
 
     /// Raises to `round` the version of each page of `run` that is older, and returns those pages,
     /// which the caller must then write. `run` lies in this chunk.
     pub fn claim(&mut self, run: Run, round: Round) -> Result<Vec<Claim>, Malformed> {
+        let holds_zeros = !self.has_remnant || Sabotage::RemnantPassesForZeros.is_on();
         let rounds = self.rounds(run.span);
         let unstaged = |held: &Round| matches!(*held, BLANK | UNKNOWN);
         if run.fill == Fill::Keep && rounds.iter().any(unstaged) {
@@ -72,7 +97,7 @@ impl PageVersions {
             let span = Span::new(next, next + narrow::<u32, _>(alike.len()));
             next = span.end;
             if alike[0] < round || Sabotage::FenceRemoved.is_on() && alike[0].is_precopy() {
-                let blank = alike[0] == BLANK;
+                let blank = alike[0] == BLANK && holds_zeros;
                 // Merge neighbours, or a hot chunk's clean list would give a claim for nearly every
                 // page.
                 match claims.last_mut() {
@@ -89,16 +114,16 @@ impl PageVersions {
 
     /// What a delta of `round` would find at `page`, which lies in this chunk.
     pub fn base(&self, page: Page, round: Round) -> Base {
-        match self.0[(page % CHUNK_PAGES) as usize] {
+        match self.rounds[(page % CHUNK_PAGES) as usize] {
             held if held >= round && held != UNKNOWN => Base::Superseded,
-            BLANK if Sabotage::accepts_any_base() => Base::Staged,
+            BLANK if self.has_remnant || Sabotage::accepts_any_base() => Base::Staged,
             BLANK | UNKNOWN => Base::Missing,
             _ => Base::Staged,
         }
     }
 
     fn rounds(&mut self, span: Span) -> &mut [Round] {
-        &mut self.0[(span.start % CHUNK_PAGES) as usize..][..span.len() as usize]
+        &mut self.rounds[(span.start % CHUNK_PAGES) as usize..][..span.len() as usize]
     }
 }
 
@@ -128,6 +153,18 @@ mod tests {
         let claimed = claims.claim(Run { span: Span::new(0, 5), fill: Fill::Zero }, Round::FINAL);
         let expected = [(Span::new(0, 3), false), (Span::new(3, 5), true)];
         assert_eq!(claimed.unwrap(), expected.map(|(span, blank)| Claim { span, blank }));
+    }
+
+    #[test]
+    fn a_remnant_is_a_base_for_deltas_and_neither_clean_nor_zeros_nor_newer_than_a_marker() {
+        let mut claims = PageVersions::fresh();
+        claim(&mut claims, Span::page(1), Fill::Zero, Round::FIRST);
+        assert_eq!(claims.base(0, Round::FIRST), Base::Missing);
+        assert_eq!(claims.adopt_remnant(Span::new(0, 4)), [Span::page(0), Span::new(2, 4)]);
+        assert_eq!(claims.base(0, Round::FIRST), Base::Staged);
+        assert_eq!(claim(&mut claims, Span::page(0), Fill::Keep, Round::FINAL), None);
+        let zeroed = claims.claim(Run { span: Span::page(2), fill: Fill::Zero }, Round::FIRST);
+        assert_eq!(zeroed.unwrap(), [Claim { span: Span::page(2), blank: false }]);
     }
 
     #[test]

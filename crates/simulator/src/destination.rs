@@ -11,7 +11,7 @@ use decant_protocol::frame::Label;
 use decant_protocol::handover::destination::{Found as Probed, Step as DestinationStep};
 use decant_protocol::handshake::{Lane, Refusal};
 use decant_protocol::message::{ToDestination, ToSource};
-use decant_protocol::page_versions::PageVersions;
+use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::Fill;
 use decant_protocol::{BatchId, Page, PageSet, Round, Span};
 use rand::RngExt;
@@ -53,7 +53,7 @@ impl DestinationHost {
                 Side::Destination,
                 step,
                 Process::Paused,
-                vec![u32::MAX; pages as usize],
+                env.scenario.remnant.clone().unwrap_or(vec![u32::MAX; pages as usize]),
             ),
             finals: PageSet::empty(pages),
             waiting: None,
@@ -62,7 +62,11 @@ impl DestinationHost {
             agent: None,
         };
         let machine = Destination::new(env.scenario.parameters, env.instant());
-        this.start(env, machine, Some(PageVersions::fresh()));
+        let mut versions = PageVersions::fresh();
+        if env.scenario.remnant.is_some() {
+            versions.adopt_remnant(this.finals.bounds());
+        }
+        this.start(env, machine, Some(versions));
         this
     }
 
@@ -246,6 +250,8 @@ impl DestinationHost {
             reply(env, socket, greeting.clone());
             if needs_finals {
                 reply(env, socket, ToSource::Finals(words(&self.finals)));
+            } else if env.scenario.remnant.is_some() {
+                reply(env, socket, ToSource::Holds(vec![self.finals.bounds()]));
             }
             greeting
         });
@@ -261,10 +267,25 @@ impl DestinationHost {
         let Some(versions) = &mut agent.versions else { return };
         agent.machine.on_delivered(id, frame.bytes());
         let missing_before = self.finals.bounds().len() - self.finals.len();
+        let mut refused = Vec::new();
         for (run, contents) in &frame.runs {
+            // A delta is of one page, whose contents stand for its digest.
+            if let (Fill::Delta, page) = (run.fill, run.span.start) {
+                match versions.base(page, frame.round) {
+                    Base::Staged if self.host.ram[page as usize] == contents[0] => {}
+                    Base::Superseded => continue,
+                    Base::Staged | Base::Missing => {
+                        refused.push(page);
+                        continue;
+                    }
+                }
+            }
             let claims = versions.claim(*run, frame.round).expect("the source is honest");
-            for span in claims.into_iter().map(|claim| claim.span) {
-                for page in span.pages().filter(|_| matches!(run.fill, Fill::Data | Fill::Zero)) {
+            for Claim { span, blank } in claims {
+                // With a remnant, RAM that is called blank must really hold zeros.
+                let is_written = run.fill == Fill::Data
+                    || run.fill == Fill::Zero && !(blank && env.scenario.remnant.is_some());
+                for page in span.pages().filter(|_| is_written) {
                     let offset = (page - run.span.start) as usize;
                     self.host.ram[page as usize] = contents.get(offset).copied().unwrap_or(0);
                 }
@@ -281,7 +302,11 @@ impl DestinationHost {
         if frame.batch == BatchId::default() {
             agent.machine.on_answer(id, 1);
         } else if let Some(control) = agent.machine.route_ack(id).and_then(|id| agent.socket(id)) {
-            reply(env, control, ToSource::Ack(frame.batch));
+            let ack = match refused.is_empty() {
+                true => ToSource::Ack(frame.batch),
+                false => ToSource::PartialAck(frame.batch, refused),
+            };
+            reply(env, control, ack);
         }
         let finals = &self.finals;
         if self.waiting.is_some() && !self.is_loading {

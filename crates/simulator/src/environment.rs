@@ -36,6 +36,7 @@ impl Environment {
         let scenario = Scenario::draw(&mut rng);
         let scenario = if seed % 10 == 4 { scenario.streamed() } else { scenario };
         let scenario = if seed % 3 == 1 { scenario.with_kept_streams(&mut rng) } else { scenario };
+        let scenario = if seed % 4 == 3 { scenario.with_remnant(&mut rng) } else { scenario };
         Self::with(scenario, rng, is_traced)
     }
 

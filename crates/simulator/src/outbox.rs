@@ -158,3 +158,14 @@ pub fn read(batch: &Batch, id: BatchId, ram: &[u32]) -> Frame {
     }
     Frame { round: batch.round, batch: id, runs }
 }
+
+/// The same frame, with each page of data as its digest alone.
+pub fn as_digests(frame: Frame) -> Frame {
+    let split = |(run, contents): (Run, Vec<u32>)| match run.fill {
+        Fill::Data => (run.span.split(1).zip(contents))
+            .map(|(span, digest)| (Run { span, fill: Fill::Delta }, vec![digest]))
+            .collect(),
+        _ => vec![(run, contents)],
+    };
+    Frame { runs: frame.runs.into_iter().flat_map(split).collect(), ..frame }
+}

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// The streams that an earlier move between the two hosts has left.
     pub kept_streams: Vec<KeptStream>,
+    /// What a failed attempt has left of each page on the destination.
+    pub remnant: Option<Vec<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +92,7 @@ impl Scenario {
             is_timed_by_controller: has_controller && rng.random_bool(0.6),
             faults: Vec::new(),
             kept_streams: Vec::new(),
+            remnant: None,
         };
         this.faults =
             faults::draw(rng, this.parameters.postcopy_timeout_ms.map(ms), has_controller);
@@ -109,6 +112,13 @@ impl Scenario {
         let count = rng.random_range(1..=self.parameters.streams.max(1));
         let kinds = pick(rng, &[&[Sound][..], &[Sound, Sound, Dead, Haunted], &[Dead]]);
         Self { kept_streams: (0..count).map(|_| pick(rng, kinds)).collect(), ..self }
+    }
+
+    /// The same, for a retry. The guest has since changed some of the pages that the failed attempt brought.
+    pub fn with_remnant(self, rng: &mut impl Rng) -> Self {
+        let stale = pick(rng, &[0.0, 0.2, 1.0]);
+        let left = |page| if rng.random_bool(stale) { u32::MAX } else { page };
+        Self { remnant: Some(self.first_ram().into_iter().map(left).collect()), ..self }
     }
 
     /// The guest's RAM when the move begins.

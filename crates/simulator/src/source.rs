@@ -42,6 +42,8 @@ pub struct Agent {
     /// Where each large batch went, until it is acknowledged.
     large_batches: BTreeMap<BatchId, Socket>,
     has_workers: bool,
+    /// The destination has said that it holds pages from a failed attempt.
+    expects_copies: bool,
     has_converged: bool,
     is_postcopy_forced: bool,
     /// Whether the throttle may be slowing the guest.
@@ -110,6 +112,7 @@ impl SourceHost {
             kept: if self.host.agent_number == 0 { keep_streams(env) } else { Vec::new() },
             large_batches: BTreeMap::new(),
             has_workers: false,
+            expects_copies: false,
             has_converged: !has_throttle,
             is_postcopy_forced: false,
             is_throttling: has_throttle,
@@ -440,14 +443,17 @@ impl Agent {
         let event = self.machine.on_message(id, message, env.instant());
         let Some(outbox) = &mut self.outbox else { return };
         match event.expect("the destination is honest") {
-            Some(PageEvent::Ack { batch, .. }) => {
+            Some(PageEvent::Ack { batch, refused, .. }) => {
                 if let Some(socket) = self.large_batches.remove(&batch) {
                     env.checker.on_proven(Side::Source, socket);
                 }
-                if outbox.backlog.on_ack(batch).is_some() && outbox.backlog.is_settled() {
+                if outbox.backlog.on_partial_ack(batch, &refused).is_some()
+                    && outbox.backlog.is_settled()
+                {
                     self.machine.handle(Input::Settled, env.instant());
                 }
             }
+            Some(PageEvent::Holds(_)) => self.expects_copies = true,
             Some(PageEvent::Fetch(page)) => {
                 let is_in_doubt = env.network.lane(socket) != Lane::Urgent
                     || self.machine.pool().is_some_and(|it| it.doubts_answers(env.instant()));
@@ -482,7 +488,10 @@ impl Agent {
             let Some(stream) = pool.least_queued(free, now) else { break };
             let batch = outbox.backlog.take().expect("one is ready");
             let id = outbox.backlog.on_sent(stream, batch.clone());
-            let frame = outbox::read(&batch, id, ram);
+            let mut frame = outbox::read(&batch, id, ram);
+            if self.expects_copies && batch.round == Round::FIRST && !batch.is_retransmission {
+                frame = outbox::as_digests(frame);
+            }
             self.machine.on_sent(stream, id, frame.bytes(), now);
             if frame.is_large() {
                 self.large_batches.insert(id, self.sockets[&stream]);

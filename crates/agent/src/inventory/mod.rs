@@ -221,6 +221,12 @@ impl Inventory {
         }
     }
 
+    /// The capacity that no VM has booked.
+    pub fn free_mib(&self) -> u64 {
+        let living = self.entries.values().filter(|entry| !entry.has_failed());
+        self.capacity_mib.saturating_sub(living.map(|entry| entry.spec.memory_mib).sum())
+    }
+
     /// The RAM of libvirt's domains.
     pub fn domains_mib(&self) -> u64 {
         let living =
@@ -246,8 +252,7 @@ impl Inventory {
         if !is_plain && kind != Kind::Libvirt {
             return Err(RequestError::BadName(spec.name.clone()));
         }
-        let living = self.entries.values().filter(|entry| !entry.has_failed());
-        let free = self.capacity_mib.saturating_sub(living.map(|e| e.spec.memory_mib).sum());
+        let free = self.free_mib();
         match spec.memory_mib {
             0 => Err(RequestError::NoMemory),
             needed if needed > free => Err(RequestError::NoCapacity { needed, free }),

@@ -8,7 +8,7 @@ use decant_protocol::frame::Malformed;
 use decant_protocol::handover::destination::Step as Peer;
 use decant_protocol::handover::source::Step;
 use decant_protocol::message::{Advice, Grant, Reason, ToDestination, ToSource};
-use decant_protocol::{BatchId, Page, PageSet, StreamId};
+use decant_protocol::{BatchId, Page, PageSet, Span, StreamId};
 use decant_sabotage::Sabotage;
 
 use super::action::Action;
@@ -102,6 +102,8 @@ pub enum PageEvent {
     },
     /// The guest waits for this page. Answer on the same connection.
     Fetch(Page),
+    /// The destination has copies of these pages from a failed attempt, which may be out of date.
+    Holds(Vec<Span>),
     /// An RTT sample, and how the destination wants its link used.
     Rtt(Duration, Advice, Option<Grant>),
     /// See [`ToSource::IdleCores`].
@@ -403,6 +405,7 @@ impl Source {
                 return Err(Malformed::Invalid("it invites a stream out of turn"));
             }
             ToSource::IdleCores(hundredths) => return Ok(Some(PageEvent::IdleCores(hundredths))),
+            ToSource::Holds(spans) => return Ok(Some(PageEvent::Holds(spans))),
             ToSource::UrgentStalled => pool.on_urgent_stalled(),
             ToSource::Finals(words) => self.sessions.on_finals(
                 PageSet::from_words(self.pages, words)

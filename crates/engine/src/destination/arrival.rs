@@ -173,7 +173,7 @@ impl Arrival {
             let missing = self.stage.missing();
             self.machine.with(|it| it.on_pages(first.span.start, missing, Instant::now()));
         }
-        let data = pages.runs().filter(|(run, _)| run.fill == Fill::Data);
+        let data = pages.runs().filter(|(run, _)| matches!(run.fill, Fill::Data | Fill::Delta));
         self.keep_ahead(data.map(|(run, _)| run.span.len()).sum());
         for spans in placed.kept.chunk_by(|a, b| a.chunk() == b.chunk()) {
             // A chunk that is only partly clean is one that the guest has been writing, and will

@@ -26,6 +26,9 @@ use crate::link::Link;
 use crate::net::{Connection, Error, Receiver, Sender};
 use crate::{Move, priority};
 
+/// At ten bytes each, so many fit in a small frame.
+const MAX_HELD_SPANS: usize = 100_000;
+
 /// What a migration's connections deal with.
 #[derive(Clone)]
 pub struct Expected {
@@ -55,6 +58,8 @@ pub struct Incoming {
     takes_grants: bool,
     /// Whether it knows [`message::IDLE_CORES`].
     takes_idle_cores: bool,
+    /// Whether it knows [`message::REMNANTS`].
+    uses_remnants: bool,
 }
 
 impl Incoming {
@@ -74,6 +79,7 @@ impl Incoming {
             arrival: arrival.as_ref().map(Arc::downgrade).unwrap_or_default(),
             invitation,
             hasher: hello.delta_key.as_ref().map(decant_memory::fastest_hasher),
+            uses_remnants: hello.format.features().contains(message::REMNANTS),
             takes_grants: hello.format.features().contains(message::RESERVATIONS),
             takes_idle_cores: hello.format.features().contains(message::IDLE_CORES),
         })
@@ -109,6 +115,12 @@ impl Incoming {
         sender.tell(&greeting);
         if let (ToSource::Step(Step::Receiving, _), Some(it)) = (&greeting, &self.invitation) {
             sender.tell(&ToSource::Invitation { cookie: it.cookie.clone(), port: None });
+        }
+        let arrival = self.arrival().filter(|_| self.uses_remnants && !needs_finals);
+        let mut held = arrival.map(|it| it.stage.memory().inheritance.held()).unwrap_or_default();
+        held.truncate(MAX_HELD_SPANS);
+        if !held.is_empty() {
+            sender.tell(&ToSource::Holds(held));
         }
         let arrival = self.arrival.upgrade().filter(|_| needs_finals);
         if let Some(finals) = arrival.map(|arrival| arrival.stage.memory().finals.words()) {

@@ -1,16 +1,19 @@
 //! The destination's real guest RAM, behind the stage's [`Memory`] trait.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use decant_memory::{Error as MemoryError, FinalBits, GuestView, Ram};
 use decant_protocol::{CHUNK_PAGES, Page, Span};
 
 use super::stage::Memory;
 use crate::marker::Note;
+use crate::remnants::Inheritance;
 use crate::{Error, Guest};
 
 pub struct GuestMemory {
-    pub ram: Ram,
+    pub ram: Arc<Ram>,
+    pub inheritance: Inheritance,
     pub view: GuestView,
     pub finals: FinalBits,
     /// Whether this agent emptied the RAM, which then holds zeros but for the chunks that it allocated.
@@ -25,7 +28,13 @@ impl GuestMemory {
         view.keep_numa_placement(&ram)?;
         Note::Files.write(&guest.ram, &ram.file_ids());
         let finals = FinalBits::create(&finals_path(guest), ram.all().end)?;
-        Ok(Self { finals, ram, view, has_emptied: true })
+        Ok(Self {
+            finals,
+            ram: ram.into(),
+            inheritance: Inheritance::default(),
+            view,
+            has_emptied: true,
+        })
     }
 
     /// Takes over from an earlier agent.
@@ -35,7 +44,13 @@ impl GuestMemory {
             tracing::warn!(%error, "the guest may run slower than before");
         }
         let finals = FinalBits::open(&finals_path(guest), ram.all().end)?;
-        Ok(Self { finals, ram, view, has_emptied: false })
+        Ok(Self {
+            finals,
+            ram: ram.into(),
+            inheritance: Inheritance::default(),
+            view,
+            has_emptied: false,
+        })
     }
 
     /// The pages that a fault on `page` waits for, and the stretches of them that are not final.
@@ -65,6 +80,14 @@ impl Memory for GuestMemory {
 
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError> {
         self.ram.allocate(chunk)
+    }
+
+    fn has_remnant(&self, chunk: Span) -> bool {
+        self.inheritance.has(chunk)
+    }
+
+    fn take_remnant(&self, chunk: Span) -> Option<Vec<u8>> {
+        self.inheritance.take(chunk)
     }
 
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError> {

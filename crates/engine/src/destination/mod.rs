@@ -57,7 +57,9 @@ pub fn start(
     let (stage, record) = match guest.carrier() {
         Carrier::Qemu => (None, Record::of_stream(attempt, None, guest.vmm.stream_connections())),
         Carrier::Engine => {
-            let stage = Stage::fresh(GuestMemory::create(&guest)?);
+            let mut memory = GuestMemory::create(&guest)?;
+            memory.inheritance = host.remnants.inherit(&attempt, guest.regions(), &memory.ram);
+            let stage = Stage::fresh(memory);
             let bytes = stage.all().bytes().len() as u64;
             (Some(stage), Record::new(attempt, None, bytes))
         }

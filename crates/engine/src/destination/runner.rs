@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use decant_api::Phase;
+use decant_api::{Phase, VmOutcome};
 use decant_core::destination::{Action, Input};
 use decant_core::recovery::Step;
 use decant_core::timeout::TICK;
 use decant_core::{Carrier, Cause, Status};
 use decant_hold::Point;
+use decant_memory::Ram;
+use decant_protocol::PageSet;
 use decant_protocol::handover::destination::Found;
 use decant_protocol::message::ToSource;
 use decant_threads::{NoThread, Queue, Reserved};
@@ -26,6 +28,7 @@ use super::relay::Relay;
 use super::stage::Stage;
 use crate::host::Host;
 use crate::link::{ArrivalGuard, Link, Membership};
+use crate::remnants::Remnants;
 use crate::{Error, Guest, Move, priority};
 
 /// What a move must have before it begins. After its commit it needs no other thread but one for each
@@ -49,7 +52,12 @@ pub struct Runner {
     load_thread: Option<Reserved>,
     resume_thread: Option<Reserved>,
     link: Link,
+    remnants: Arc<Remnants>,
+    /// The RAM that an earlier agent was filling, if the guest has not run.
+    abandoned_ram: Option<Ram>,
     is_open: Arc<AtomicBool>,
+    /// Such a VMM takes all its memory as it starts, so a retry would need the VM's size twice.
+    is_preallocated: bool,
     /// The host's count, and what it was at the last reading.
     dropped_callers: (Arc<AtomicUsize>, usize),
     arrivals: Arrivals,
@@ -91,12 +99,16 @@ impl Runner {
             let expected = Expected { this: this.clone(), machine, arrival, invitation, relay };
             arrivals.lock().insert(this.id(), expected);
         }
+        let abandoned_ram = waiting.filter(|_| arrival.is_none()).and_then(|it| it.open_ram().ok());
         let runner = Self {
+            remnants: host.remnants.clone(),
+            abandoned_ram,
             queue: reserved.queue,
             load_thread: None,
             resume_thread: None,
             link: host.link.clone(),
             is_open: host.is_open.clone(),
+            is_preallocated: waiting.is_some_and(|guest| guest.vmm.is_preallocated()),
             dropped_callers: (host.dropped_callers.clone(), host.dropped_callers.load(Relaxed)),
             arrivals: arrivals.clone(),
             membership: Some(host.link.join(this.id())),
@@ -236,9 +248,8 @@ impl Runner {
                 self.membership = None;
                 self.relay.iter().for_each(|relay| relay.close());
                 self.update_stats();
-                if let Some(arrival) = self.arrival.take() {
-                    arrival.close();
-                }
+                self.arrival.iter().for_each(|arrival| arrival.close());
+                self.leave_remnant();
             }
             Action::Send(id, message) => {
                 if message == ToSource::UrgentStalled {
@@ -247,6 +258,29 @@ impl Runner {
                 self.machine.send(id, &message);
             }
         }
+    }
+
+    /// Lets go of the guest's RAM. If the attempt has failed, that may serve a retry.
+    fn leave_remnant(&mut self) {
+        let (arrival, abandoned_ram) = (self.arrival.take(), self.abandoned_ram.take());
+        let (attempt, failure) = (self.this.attempt(), self.machine.with(|it| it.status().failure));
+        let may_retry = failure
+            .is_some_and(|(outcome, cause)| outcome == VmOutcome::Stayed && cause.invites_retry());
+        let Some(guest) = self.guest.as_ref().filter(|_| may_retry && !self.is_preallocated) else {
+            return self.remnants.forget(&attempt.vm.name);
+        };
+        let (ram, chunks) = match (arrival, abandoned_ram) {
+            (Some(arrival), _) => {
+                (arrival.stage.memory().ram.clone(), arrival.stage.filled_chunks())
+            }
+            (None, Some(ram)) => {
+                let chunks =
+                    PageSet::of(ram.all().end, ram.likely_data_in(ram.all()).unwrap_or_default());
+                (ram.into(), chunks)
+            }
+            (None, None) => return,
+        };
+        self.remnants.keep(attempt, guest.regions(), ram, chunks);
     }
 
     /// Leaves the VMM's exit for its next call to report.

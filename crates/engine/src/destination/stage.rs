@@ -16,7 +16,7 @@ use decant_protocol::delta::Hasher;
 use decant_protocol::frame::Malformed;
 use decant_protocol::page_versions::{Base, Claim, PageVersions};
 use decant_protocol::pages::{Fill, Pages, Run};
-use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Round, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Round, Span};
 use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
 
@@ -26,6 +26,14 @@ pub trait Memory {
     fn all(&self) -> Span;
     /// Allocates a chunk (`MADV_POPULATE_WRITE`), so that writing it cannot raise SIGBUS.
     fn allocate(&self, chunk: Span) -> Result<(), MemoryError>;
+    /// Whether a failed attempt has left a copy of a chunk.
+    fn has_remnant(&self, _chunk: Span) -> bool {
+        false
+    }
+    /// Gives that copy, and frees its memory.
+    fn take_remnant(&self, _chunk: Span) -> Option<Vec<u8>> {
+        None
+    }
     /// Whether no page of `span` is allocated.
     fn is_hole(&self, span: Span) -> Result<bool, MemoryError>;
     /// Copies pages out.
@@ -180,7 +188,7 @@ impl<M: Memory> Stage<M> {
         while let Some((page, delta, blocks)) = deltas.next() {
             let hasher = hasher.ok_or(Malformed::Invalid("deltas were not agreed"))?;
             let span = Span::page(page);
-            match self.base(page, round) {
+            match self.base(page, round)? {
                 Base::Superseded => placed.stale += 1,
                 Base::Missing => placed.refused.push(page),
                 Base::Staged => {
@@ -206,13 +214,29 @@ impl<M: Memory> Stage<M> {
         Ok(())
     }
 
-    fn base(&self, page: Page, round: Round) -> Base {
-        let chunk = self.chunks[Span::page(page).chunk()].lock();
-        match chunk.versions.base(page, round) {
+    fn base(&self, page: Page, round: Round) -> Result<Base, MemoryError> {
+        let chunk = &mut *self.chunks[Span::page(page).chunk()].lock();
+        if !chunk.allocated && self.memory.has_remnant(self.chunk_of(page)) {
+            self.allocate_locked(chunk, page)?;
+        }
+        Ok(match chunk.versions.base(page, round) {
             // Reading a hole would fill it, or raise SIGBUS if the tmpfs is full.
             Base::Staged if !chunk.allocated => Base::Missing,
             base => base,
-        }
+        })
+    }
+
+    fn chunk_of(&self, page: Page) -> Span {
+        Span::around(page, CHUNK_PAGES).within(self.all())
+    }
+
+    /// The chunks that are worth keeping if the attempt fails.
+    pub fn filled_chunks(&self) -> PageSet {
+        let is_filled = |span: &Span| {
+            let chunk = self.chunks[span.chunk()].lock();
+            chunk.allocated && chunk.versions.holds_pages()
+        };
+        PageSet::of(self.all().end, self.all().split(CHUNK_PAGES).filter(is_filled))
     }
 
     fn place_run(
@@ -283,11 +307,18 @@ impl<M: Memory> Stage<M> {
     }
 
     fn allocate_locked(&self, chunk: &mut Chunk, page: Page) -> Result<(), MemoryError> {
-        if !chunk.allocated {
-            self.memory.allocate(Span::around(page, CHUNK_PAGES).within(self.all()))?;
-            chunk.allocated = true;
+        if chunk.allocated {
+            return Ok(());
         }
-        Ok(())
+        let whole = self.chunk_of(page);
+        let remnant = self.memory.take_remnant(whole);
+        self.memory.allocate(whole)?;
+        chunk.allocated = true;
+        let Some(remnant) = remnant else { return Ok(()) };
+        // A zero marker may have come first, and left its pages as holes.
+        chunk.versions.adopt_remnant(whole).into_iter().try_for_each(|blank| {
+            self.memory.write(blank, &remnant[offset(whole, blank)..][..blank.bytes().len()])
+        })
     }
 
     /// Resolves a page fault on `page` if the page is final, and returns whether it was.

@@ -10,7 +10,7 @@ use decant_protocol::frame::{Header, Kind, Malformed};
 use decant_protocol::handshake::Lane;
 use decant_protocol::message::{RESERVATIONS, ToSource};
 use decant_protocol::pages::Builder;
-use decant_protocol::{Page, Round, StreamId};
+use decant_protocol::{PAGE_BYTES, Page, Round, StreamId};
 
 use super::worker::Workers;
 use crate::net::{Connection, Error};
@@ -103,6 +103,10 @@ impl Replies {
                     machine.lock().source.handle(Input::Settled, Instant::now());
                     self.has_action = true;
                 }
+            }
+            Some(PageEvent::Holds(spans)) => {
+                let pages = dialer.deltas.expect_copies(&spans);
+                dialer.this.stats(|stats| stats.resumed_bytes = pages * PAGE_BYTES as u64);
             }
             Some(PageEvent::Rtt(rtt, advice, grant)) => {
                 dialer.flow.on_pong(rtt, advice, grant, features.contains(RESERVATIONS))

@@ -145,6 +145,23 @@ impl Pair {
         wiretap::start(loopback(self.destination.port()), tap, wiretap::pass)
     }
 
+    /// Makes this the next attempt at the same guest, with a new VMM on the destination.
+    pub fn retry(&mut self) {
+        self.attempt.id.0 += 1;
+        self.attempt.epoch += 1;
+        self.attempt.ticket = format!("{:032x}", self.attempt.id.0);
+        self.new = Puppet::new(&self.new.path.with_file_name(format!("new{}", self.attempt.id.0)));
+    }
+
+    /// Makes this a move of another guest between the same hosts. Its pages are full of `byte`.
+    pub fn next_guest(&mut self, byte: u8) {
+        self.retry();
+        self.attempt.vm.name = format!("vm{}", self.attempt.id.0);
+        self.old = Puppet::new(&self.old.path.with_file_name(&self.attempt.vm.name));
+        self.old.resume().unwrap();
+        (0..FILLED).for_each(|page| self.old.write(page, byte));
+    }
+
     /// A second engine on the source's records, as after a restart of its agent.
     pub fn restarted_source(&self) -> Engine {
         Self::engine_on(self.old.path.with_file_name("a"))

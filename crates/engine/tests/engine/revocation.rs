@@ -39,8 +39,13 @@ impl Hosts {
         Pair::with_settings(postcopy, source, |it| it.identity = Some(b.clone()))
     }
 
+    /// How the source connects to the destination.
+    pub fn tls(&self) -> crate::peer::Tls {
+        (self.1[0].client_config(), "b")
+    }
+
     /// Only the other host is told: a thief would not listen.
-    fn revoke(&self, name: &str) {
+    pub fn revoke(&self, name: &str) {
         let authority = Authority::open_or_create(&self.0).unwrap();
         let crl = authority.revoke(&[Principal::Host(name.into())], &[]).unwrap();
         self.1[usize::from(name == "a")].accept_crl(crl).unwrap();

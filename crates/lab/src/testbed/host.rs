@@ -132,6 +132,9 @@ impl Host {
         if !options.compression {
             config.insert("compression".into(), false.into());
         }
+        if options.keeps_small_remnants {
+            config.insert("remnant_min_mib".into(), 0.into());
+        }
         if let Some(cap) = spec.cap_gbit {
             config.insert("bandwidth".into(), format!("{cap}gbit").into());
         }

@@ -35,6 +35,8 @@ pub struct Options {
     pub unthrottled: bool,
     /// Whether agents may compress.
     pub compression: bool,
+    /// Whether agents keep a failed attempt's pages however few they are.
+    pub keeps_small_remnants: bool,
     /// Receive packet steering on the links, which keeps each flow's packets in order.
     pub rps: bool,
     /// How often each guest's heartbeat reads a page, if it has one.
@@ -66,6 +68,7 @@ impl Options {
             plaintext: false,
             unthrottled: false,
             compression: true,
+            keeps_small_remnants: false,
             rps: true,
             heartbeat_us: guest::Settings::default().heartbeat_us,
             store: Store::default(),

@@ -62,7 +62,8 @@ fn twenty_moves_leak_nothing() {
         };
         // The first moves start what is started once, such as pools of threads.
         there_and_back(Postcopy::Force);
-        clock::sleep_until(clock::now() + 1.0);
+        // Their streams are kept for 3 s, and must not count as what the fleet held before.
+        clock::sleep_until(clock::now() + 4.5);
         let before = holdings(&testbed);
         for postcopy in [Postcopy::Force, Postcopy::Auto].repeat(5) {
             there_and_back(postcopy);

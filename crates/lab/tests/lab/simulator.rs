@@ -34,6 +34,7 @@ fn every_old_bug_is_found_and_its_seed_replays() {
         Sabotage::RetransmitsOnUrgent,
         Sabotage::OldRecordTrusted,
         Sabotage::ForeignFrameTaken,
+        Sabotage::RemnantPassesForZeros,
     ] {
         let found = simulate(&armed("decant-lab"), sabotage, 0, 1_000_000);
         let violation = &found["violations"][0];
