@@ -405,6 +405,16 @@ pub enum Bench {
         #[arg(long, value_name = "DIRECTORY")]
         logs: Option<PathBuf>,
     },
+    /// Copy memory from one host to another over TLS, with no engine: the floor of a move
+    Copy {
+        #[command(flatten)]
+        settings: bench::copy::Settings,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Drain real KVM domains, and compare the time with the model of `night --zone`
     Model {
         #[command(flatten)]

@@ -122,6 +122,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             let summary = openstack::faults::run(&parts, &victims, testbed.options()?)?;
             print(&summary, summary.ok, json)
         }
+        Command::Bench { other: Some(Bench::Copy { settings, json, testbed }), .. } => {
+            let report = bench::copy::measure(&settings, testbed.options()?)?;
+            print(&report, report.ok, json)
+        }
         Command::Bench { other: Some(Bench::Model { sample, json, testbed }), .. } => {
             let comparison = night::calibration::compare(sample, testbed.options()?)?;
             print(&comparison, comparison.ok, json)

@@ -60,6 +60,7 @@ impl KeptStreams {
 }
 
 impl Connection {
+    /// Its other end, if it was dialled at `address`.
     pub fn far_end(&self, address: SocketAddr) -> FarEnd {
         FarEnd(address, self.peer.clone())
     }

@@ -104,7 +104,9 @@ pub struct Receiver {
 
 /// A connection that has been through its handshake.
 pub struct Connection {
+    /// Its sending half.
     pub sender: Sender,
+    /// Its receiving half.
     pub receiver: Receiver,
     /// The certificate that the peer showed, if the connection has TLS.
     peer: Option<CertificateDer<'static>>,
@@ -142,6 +144,7 @@ impl Connection {
         Ok((this, reply))
     }
 
+    /// Waits for the answer to its greeting.
     pub fn read_reply(&mut self) -> Result<Reply, Error> {
         Ok(handshake::decode(self.receiver.frame(&[Kind::Handshake])?.1)?)
     }

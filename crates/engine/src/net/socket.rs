@@ -65,6 +65,7 @@ pub struct Socket {
     busy_poll: priority::BusyPoll,
 }
 
+/// Opens a port for migration connections.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create(address)?;
     sockopt::set_socket_reuseaddr(&socket, true)?;

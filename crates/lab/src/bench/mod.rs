@@ -4,6 +4,7 @@
 //! outside. `docs/bench.md` says what each figure means, and what favours each side gets.
 
 mod contender;
+pub mod copy;
 mod domain;
 pub mod drain;
 mod native;

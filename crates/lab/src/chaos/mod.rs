@@ -123,7 +123,7 @@ pub fn run_one(recipe: Recipe, run: u64, options: Options) -> Result<Report> {
     // Nothing is timed here, and many guests share the cores.
     let heartbeat_us = NonZeroU64::new(5000);
     let manner = Manner { cold: true, attend: true, show_cli: false };
-    run::run(fleet, Options { heartbeat_us, ..options }, manner)
+    run::run(fleet, Options { heartbeat_us, keeps_small_remnants: true, ..options }, manner)
 }
 
 fn run_in_sandbox(recipe: Recipe, run: u64, options: &Options, logs: &Path) -> Result<Report> {

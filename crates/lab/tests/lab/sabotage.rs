@@ -19,7 +19,7 @@ pub fn armed(program: &str) -> PathBuf {
 fn run(lab: &Path, sabotage: Sabotage, workload: &str) -> Report {
     let workloads = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/lab/sabotage");
     let mut command = Command::new(lab);
-    command.args(["run", "--json", "--cold"]).arg(workloads.join(workload));
+    command.args(["run", "--json", "--cold", "--small-remnants"]).arg(workloads.join(workload));
     if matches!(sabotage, Sabotage::ProtectedBeyondScan) {
         command.env(decant_memory::PRETEND_KERNEL, "6.1");
     }
@@ -100,6 +100,11 @@ fn a_delta_on_the_wrong_base_loses_its_page() {
 #[test]
 fn tags_from_the_live_page_hide_a_write() {
     assert_caught(Sabotage::TagFromLivePage, "small-writes.toml", 1, "not version");
+}
+
+#[test]
+fn a_retry_that_trusts_what_its_failed_attempt_left_loses_the_writes_since() {
+    assert_caught(Sabotage::RemnantTrusted, "retry.toml", 1, "is stale");
 }
 
 #[test]
