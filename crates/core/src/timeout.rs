@@ -29,7 +29,7 @@ pub const CONNECTION: Duration = Duration::from_secs(3);
 pub const KEPT_STREAM: Duration = Duration::from_secs(3);
 
 /// How long a kept stream has to join a move, unless four new handshakes would take longer. It may have
-/// died unseen, and a new connection is then dialled in its place.
+/// died unseen, and is then replaced like a dial that failed.
 pub const REJOIN: Duration = Duration::from_millis(250);
 
 /// The idle timeout before the commit, unless the postcopy timeout is shorter.

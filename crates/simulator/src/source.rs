@@ -57,8 +57,6 @@ enum Dial {
     /// With its number, and when it began.
     Session(u64, Time),
     Member(StreamId),
-    /// A kept stream, with the session that it is to join.
-    Rejoin(StreamId, u64),
     Outcome(ToDestination),
 }
 
@@ -144,7 +142,7 @@ impl SourceHost {
             Wakeup::Timer if env.now >= agent.next_readings => self.take_readings(env),
             Wakeup::Packet(socket, packet) => agent.on_packet(env, &self.host, socket, packet),
             Wakeup::DialTimeout(socket) => {
-                agent.fail_dial(env, &self.host, socket, Cause::Connection("timed out".into()))
+                agent.fail_dial(env, socket, Cause::Connection("timed out".into()))
             }
             Wakeup::Done(call) => {
                 let result = if self.host.is_alive() { Ok(()) } else { Err(Cause::GuestExited) };
@@ -358,13 +356,13 @@ impl Agent {
             env.send(socket, Side::Source, Packet::Foreign(Frame { round, batch, runs }));
         }
         host.wake(env, REJOIN, Wakeup::DialTimeout(socket));
-        self.dials.insert(socket, Dial::Rejoin(id, self.session));
+        self.dials.insert(socket, Dial::Member(id));
     }
 
     fn dial(&mut self, env: &mut Environment, host: &Host, lane: Lane, dial: Dial) {
         let session = match dial {
             Dial::Session(..) | Dial::Outcome(_) => self.next_session,
-            Dial::Member(_) | Dial::Rejoin(..) => self.session,
+            Dial::Member(_) => self.session,
         };
         self.next_session += u64::from(lane == Lane::Control);
         let (socket, is_connected) = env.network.connect(lane, env.now);
@@ -374,28 +372,21 @@ impl Agent {
         self.dials.insert(socket, dial);
     }
 
-    fn fail_dial(&mut self, env: &mut Environment, host: &Host, socket: Socket, cause: Cause) {
+    fn fail_dial(&mut self, env: &mut Environment, socket: Socket, cause: Cause) {
         match self.dials.remove(&socket) {
             None => return,
             Some(Dial::Session(..)) => _ = self.machine.on_session(Err(cause), env.instant()),
             Some(Dial::Member(id)) => _ = self.machine.on_dialed(id, Err(cause), env.instant()),
-            Some(Dial::Rejoin(id, session))
-                if session == self.session && self.machine.pool().is_some() =>
-            {
-                self.dial(env, host, Lane::Bulk(id), Dial::Member(id))
-            }
-            Some(Dial::Outcome(_) | Dial::Rejoin(..)) => {}
+            Some(Dial::Outcome(_)) => {}
         }
         env.close(socket, Side::Source);
     }
 
-    fn on_handshake(&mut self, env: &mut Environment, host: &Host, socket: Socket, packet: Packet) {
+    fn on_handshake(&mut self, env: &mut Environment, socket: Socket, packet: Packet) {
         match (packet, &self.dials[&socket]) {
-            (Packet::Reply(Err(refusal)), _) => self.fail_dial(env, host, socket, refusal.into()),
-            (Packet::Closed, _) => {
-                self.fail_dial(env, host, socket, Cause::Connection("closed".into()))
-            }
-            (Packet::Reply(Ok(())), &(Dial::Member(id) | Dial::Rejoin(id, _))) => {
+            (Packet::Reply(Err(refusal)), _) => self.fail_dial(env, socket, refusal.into()),
+            (Packet::Closed, _) => self.fail_dial(env, socket, Cause::Connection("closed".into())),
+            (Packet::Reply(Ok(())), &Dial::Member(id)) => {
                 self.dials.remove(&socket);
                 if self.machine.on_dialed(id, Ok(()), env.instant()) {
                     let is_replacement =
@@ -433,7 +424,7 @@ impl Agent {
 
     fn on_packet(&mut self, env: &mut Environment, host: &Host, socket: Socket, packet: Packet) {
         if self.dials.contains_key(&socket) {
-            return self.on_handshake(env, host, socket, packet);
+            return self.on_handshake(env, socket, packet);
         }
         let Some((&id, _)) = self.sockets.iter().find(|(_, it)| **it == socket) else { return };
         let Packet::ToSource(message) = packet else {

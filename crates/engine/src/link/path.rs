@@ -19,7 +19,7 @@ const FRAME_TIME: Duration = Duration::from_micros(200);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
 /// Where this host's cores are the limit, no frame waits in a queue, and longer ones spare those cores.
-const SENDER_BOUND_FRAME_TIME: Duration = Duration::from_micros(800);
+const SENDER_BOUND_FRAME_TIME: Duration = Duration::from_micros(500);
 
 /// On a path with jitter a frame may take half the jitter, up to this, since a page fault hardly
 /// notices that.
@@ -412,7 +412,9 @@ impl Path {
 
     /// Whether so many `bytes` in the qdisc show that this host's link is saturated.
     pub fn is_queue(&self, bytes: usize) -> bool {
-        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64());
+        // Longer frames come in longer bursts.
+        let time = if self.is_sender_bound() { 2 * SENDER_BOUND_FRAME_TIME } else { QDISC_QUEUE };
+        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * time.as_secs_f64());
         bytes as f64 >= least
     }
 

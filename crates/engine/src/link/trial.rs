@@ -140,7 +140,7 @@ mod tests {
             ("l", 0, (Link, Some(8.0), 80)),
             ("r", 0, (Remote, Some(8.0), 80)),
             ("s", 0, (Sender, Some(3.0), 80)),
-            ("srsrs", 0, (Sender, Some(3.0), 80)),
+            ("srsrs", 0, (Sender, Some(3.0), 120)),
             ("bbr", 0, (Remote, Some(8.0), 80)),
             ("hhhhhl", 0, (Link, Some(8.0), 80)),
             ("hhbbbbbl", 0, (Link, Some(8.0), 80)),

@@ -146,32 +146,36 @@ impl Dialer {
         self.host.kept_streams.take(far_end, self.this.label())
     }
 
-    /// Has kept streams join a session by `deadline`, all in one round trip. `None` is one that has not.
+    /// Has kept streams join a session by `deadline`, all in one round trip. One that does not is a dial that
+    /// failed. A new connection must not take its number, since the destination may yet report it lost.
     pub fn rejoin(
         &self,
         session: u64,
         streams: Vec<(StreamId, Connection)>,
         deadline: Instant,
-    ) -> Vec<(StreamId, Option<Connection>)> {
-        let greet = |(id, stream): (StreamId, Connection)| {
+    ) -> Vec<(StreamId, Result<Connection, Error>)> {
+        let greet = |id, stream: Connection| {
             let (stream, hello) =
                 (stream.with_deadline(deadline), self.hello(session, Lane::Bulk(id)));
             // In this order, so that no revocation falls between the two.
             self.host.close_if_revoked(&stream, &self.this);
-            let is_greeted = !stream.is_revoked(self.host.settings.identity.as_ref())
-                && stream.sender.greet(&hello).is_ok();
-            (id, is_greeted.then_some((stream, hello)))
+            if stream.is_revoked(self.host.settings.identity.as_ref()) {
+                return Err(net::revoked());
+            }
+            stream.sender.greet(&hello).map(|()| (stream, hello))
         };
-        let join = |(mut stream, hello): (Connection, Hello)| {
+        let join = |greeted: Result<(Connection, Hello), net::Error>| {
+            let (mut stream, hello) = greeted?;
             let far_end = self.far_end(&stream);
             let reply =
                 stream.read_reply().inspect_err(|_| self.host.kept_streams.forget(&far_end));
-            let (stream, _) = self.accept(stream, &hello, reply.ok()?).ok()?;
+            let (stream, _) = self.accept(stream, &hello, reply?)?;
             self.this.stats(|stats| stats.kept_streams += 1);
-            Some(stream)
+            Ok(stream)
         };
-        let greeted = Vec::from_iter(streams.into_iter().map(greet));
-        greeted.into_iter().map(|(id, greeted)| (id, greeted.and_then(join))).collect()
+        let greeted =
+            Vec::from_iter(streams.into_iter().map(|(id, stream)| (id, greet(id, stream))));
+        greeted.into_iter().map(|(id, greeted)| (id, join(greeted))).collect()
     }
 
     fn hello(&self, session: u64, lane: Lane) -> Hello {

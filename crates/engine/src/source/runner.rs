@@ -47,8 +47,6 @@ enum Event {
     Input(Input),
     Opened(Result<Opening, Error>),
     Dialed(StreamId, Lane, Result<Connection, Error>),
-    /// A kept stream has not joined the session of this number.
-    NotRejoined(u64, StreamId),
     Dequeued,
     Converged,
     Streamed(Duration),
@@ -355,11 +353,6 @@ impl Runner {
             Event::Dialed(id, _, Err(error)) => {
                 self.machine.lock().source.on_dialed(id, Err(error.into()), now);
             }
-            Event::NotRejoined(number, id) => {
-                if self.session.as_ref().is_some_and(|session| session.number == number) {
-                    self.dial_member(id, Lane::Bulk(id));
-                }
-            }
             Event::Dequeued => {
                 self.publisher.restart_transfer_rate();
                 self.machine.lock().source.on_dequeued(now);
@@ -390,10 +383,7 @@ impl Runner {
         let (dialer, ids) = (self.dialer.clone(), Vec::from_iter(streams.iter().map(|it| it.0)));
         let rejoin = self.reporting(move |report: &dyn Fn(Event)| {
             for (id, stream) in dialer.rejoin(number, streams, deadline) {
-                report(match stream {
-                    Some(stream) => Event::Dialed(id, Lane::Bulk(id), Ok(stream)),
-                    None => Event::NotRejoined(number, id),
-                });
+                report(Event::Dialed(id, Lane::Bulk(id), stream));
             }
         });
         if decant_threads::spawn("dial", rejoin).is_err() {
