@@ -439,9 +439,6 @@ pub struct Stats {
     /// Bytes a second that the path to the destination carries when it is kept full. 0: not measured.
     #[serde(default)]
     pub path_rate: u64,
-    /// The path takes all that the source can send, so `path_rate` cannot be measured.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_source_bound: bool,
     /// Bytes a second that the guest dirties, of pages that have been sent.
     pub dirty_rate: u64,
     /// The auto-converge throttle: the percentage of time for which the vCPUs are now being

@@ -227,8 +227,6 @@ struct StoredStats {
     transfer_rate: u64,
     #[serde(default)]
     path_rate: u64,
-    #[serde(default, skip_serializing_if = "is_default")]
-    is_source_bound: bool,
     dirty_rate: u64,
     #[serde(default)]
     throttle_percent: u8,

@@ -360,11 +360,6 @@ impl Flow {
         self.with(|scheduler, _| scheduler.path_of(self.id).rate_alone())
     }
 
-    /// Whether the path took all that this host could send in its trial, and so has no known rate.
-    pub fn is_sender_bound(&self) -> bool {
-        self.with(|scheduler, _| scheduler.path_of(self.id).is_sender_bound())
-    }
-
     /// Whether another migration is keeping this one off the link.
     pub fn is_held(&self) -> bool {
         self.with(|scheduler, now| scheduler.is_held(self.id, now))

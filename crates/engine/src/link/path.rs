@@ -18,9 +18,6 @@ use super::trial::{Bottleneck, Trial, Verdict};
 const FRAME_TIME: Duration = Duration::from_micros(200);
 const PACED_FRAME_TIME: Duration = Duration::from_micros(100);
 
-/// Where this host's cores are the limit, no frame waits in a queue, and longer ones spare those cores.
-const SENDER_BOUND_FRAME_TIME: Duration = Duration::from_micros(500);
-
 /// On a path with jitter a frame may take half the jitter, up to this, since a page fault hardly
 /// notices that.
 const NOISY_FRAME_TIME: Duration = Duration::from_micros(600);
@@ -220,9 +217,8 @@ impl Path {
             verdict.rate.is_none_or(|rate| !(least..STEADY_RANGE.end).contains(&(new / rate)))
         };
         self.is_lagging = verdict.rate.is_some_and(|rate| latest < least * rate);
-        // A sender that was slow to start may fill the path by now.
-        let is_outdated = |rate| self.is_sender_bound() || is_changed(latest) && is_changed(rate);
-        self.needs_trial |= self.estimator.measured().is_some_and(is_outdated)
+        self.needs_trial |= is_changed(latest)
+            && self.estimator.measured().is_some_and(is_changed)
             && now - self.judged.0 > self.judged.1;
     }
 
@@ -365,11 +361,6 @@ impl Path {
             && self.verdict.is_some_and(|it| it.bottleneck != Bottleneck::Remote)
     }
 
-    /// Whether its trial found this host's cores to be the limit.
-    pub fn is_sender_bound(&self) -> bool {
-        self.verdict.is_some_and(|verdict| verdict.bottleneck == Bottleneck::Sender)
-    }
-
     /// Whether both paths are fast. Not if this one's rate is so far under `other`'s that its verdict
     /// must be wrong.
     pub fn is_as_fast_as(&self, other: &Self) -> bool {
@@ -412,9 +403,7 @@ impl Path {
 
     /// Whether so many `bytes` in the qdisc show that this host's link is saturated.
     pub fn is_queue(&self, bytes: usize) -> bool {
-        // Longer frames come in longer bursts.
-        let time = if self.is_sender_bound() { 2 * SENDER_BOUND_FRAME_TIME } else { QDISC_QUEUE };
-        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * time.as_secs_f64());
+        let least = MIN_QDISC_BYTES.max(self.estimator.rate() * QDISC_QUEUE.as_secs_f64());
         bytes as f64 >= least
     }
 
@@ -464,7 +453,6 @@ impl Path {
     pub fn frame_bytes(&self) -> usize {
         let (rate, time) = match self.pacing_rate() {
             Some(rate) => (rate, PACED_FRAME_TIME),
-            None if self.is_sender_bound() => (self.expected_rate(), SENDER_BOUND_FRAME_TIME),
             None => (self.expected_rate(), FRAME_TIME),
         };
         let time = time.max((self.estimator.jitter() / 2).min(NOISY_FRAME_TIME));

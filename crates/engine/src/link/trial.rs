@@ -13,11 +13,7 @@ const WARM_UP: (Duration, u32) = (Duration::from_millis(20), 8);
 const SAMPLES: usize = 3;
 const MIN_TIME: Duration = Duration::from_millis(60);
 
-/// It needs no such samples if so many readings blame the sender for each that does not. The link would
-/// only idle while other paths waited for it.
-const PLAINLY: u32 = 4;
-
-/// Any other trial that lacks those samples ends after this time or this many RTTs, whichever is longer.
+/// A trial that lacks those samples ends after this time or this many RTTs, whichever is longer.
 const TIMEOUT: (Duration, u32) = (Duration::from_millis(250), 24);
 
 /// The send rate replaces the acknowledged rate only if the latter is this many times as high. The
@@ -72,12 +68,10 @@ impl Trial {
     pub fn on_reading(&mut self, bottleneck: Bottleneck, now: Instant) -> Option<Verdict> {
         self.readings[bottleneck as usize] += u32::from(now >= self.warm_at);
         let is_measured = self.samples.iter().filter(|it| !it.is_app_limited).count() >= SAMPLES;
-        let [sender, link, remote] = self.readings;
-        let is_sender_bound = self.samples.len() >= SAMPLES && sender > PLAINLY * (link + remote);
-        let is_plain = (is_measured || is_sender_bound) && now >= self.warm_at + MIN_TIME;
-        if !is_plain && now < self.ends_by {
+        if !(is_measured && now >= self.warm_at + MIN_TIME || now >= self.ends_by) {
             return None;
         }
+        let [sender, link, remote] = self.readings;
         self.samples.retain(|it| !(is_measured && it.is_app_limited));
         // The median leaves out a short stall. A destination that catches up after a long one
         // acknowledges faster than the path can carry, which only the send rate reveals.
@@ -139,14 +133,12 @@ mod tests {
         let cases = [
             ("l", 0, (Link, Some(8.0), 80)),
             ("r", 0, (Remote, Some(8.0), 80)),
-            ("s", 0, (Sender, Some(3.0), 80)),
-            ("srsrs", 0, (Sender, Some(3.0), 120)),
+            ("s", 0, (Sender, Some(3.0), 250)),
             ("bbr", 0, (Remote, Some(8.0), 80)),
             ("hhhhhl", 0, (Link, Some(8.0), 80)),
             ("hhbbbbbl", 0, (Link, Some(8.0), 80)),
             ("rrrhbr", 0, (Remote, Some(8.0), 80)),
-            ("sssssr", 0, (Remote, Some(8.0), 80)),
-            ("ssssssrr", 0, (Remote, Some(8.0), 90)),
+            ("ssssssssssssr", 0, (Remote, Some(8.0), 150)),
             ("hhhhhhhhhhhhhhhhl", 20, (Link, Some(8.0), 220)),
         ];
         for (story, min_rtt_ms, verdict) in cases {

@@ -51,15 +51,14 @@ impl Publisher {
         }
         let Dialer { this, flow, .. } = &*self.dialer;
         let rate = self.transfer_rate.update(self.dialer.acknowledged_bytes(), Instant::now());
-        let (path_rate, is_source_bound) =
-            (floor(flow.rate().unwrap_or(0.0)), flow.is_sender_bound());
+        let path_rate = floor(flow.rate().unwrap_or(0.0));
         // Until the commit, precopy's scans know better what remains.
         let pending = outbox.filter(|_| status.is_committed).map(Outbox::pending_bytes);
         let disks = outbox.and_then(Outbox::disk_waits);
         let compared = outbox.and_then(Outbox::comparer).map(Comparer::compared_bytes);
         flow.set_remaining(this.stats(|stats| {
             stats.transfer_rate = rate.unwrap_or(stats.transfer_rate);
-            (stats.path_rate, stats.is_source_bound) = (path_rate, is_source_bound);
+            stats.path_rate = path_rate;
             stats.remaining_bytes = pending.unwrap_or(stats.remaining_bytes);
             stats.compared_bytes = compared.unwrap_or(stats.compared_bytes);
             if let Some(Waits { longest, total, .. }) = disks {

@@ -459,7 +459,6 @@ impl MoveRecords {
             self.store_retirement(view.id, changes);
         }
         let (phase, rate) = (view.phase, view.stats.path_rate);
-        let is_source_bound = view.stats.is_source_bound;
         let record = self.entry(&view, now_ms);
         if host == record.attempt.destination {
             record.resumed_us = record.resumed_us.or(resumed_us(&view));
@@ -468,10 +467,7 @@ impl MoveRecords {
         if record.renew_figures() {
             changes.record(Change::Outcome(record.attempt.id, record.settled.clone()));
         }
-        earlier.is_none_or(|earlier| {
-            (earlier.phase, earlier.stats.is_source_bound) != (phase, is_source_bound)
-                || rates_differ(earlier.stats.path_rate, rate)
-        })
+        earlier.is_none_or(|it| it.phase != phase || rates_differ(it.stats.path_rate, rate))
     }
 
     /// Notes that a host no longer lists an attempt. If that was under way, the host has lost its

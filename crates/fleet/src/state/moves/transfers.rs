@@ -28,8 +28,7 @@ impl Fleet {
             }
             let since_ms = *record.unmeasured_since_ms.get_or_insert(now_ms);
             let is_over = view.phase.is_over() || record.refusal.is_some();
-            let is_judged = path_rate > 0 || view.stats.is_source_bound;
-            record.is_probing = !is_judged && !is_over && now_ms < since_ms + PROBE_TIMEOUT_MS;
+            record.is_probing = path_rate == 0 && !is_over && now_ms < since_ms + PROBE_TIMEOUT_MS;
             if record.is_confirmed() && !record.is_probing {
                 let inflow = inflows.get(&view.destination).copied().unwrap_or(0);
                 let reading = Reading { path_rate, inflow };
