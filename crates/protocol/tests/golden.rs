@@ -119,6 +119,7 @@ fn messages() {
         ToDestination::MoveControl,
         ToDestination::Demand(Demand::Handover),
         ToDestination::Claim(message::Claim::Wanted),
+        ToDestination::Release,
     ];
     assert_messages("to-destination", &to_destination);
 
@@ -141,6 +142,7 @@ fn messages() {
         }),
         ToSource::PongWithGrant(Advice::default(), message::Grant::Offered),
         ToSource::IdleCores(250),
+        ToSource::Holds(vec![Span::new(0, 512)]),
     ];
     assert_messages("to-source", &to_source);
 }
