@@ -20,8 +20,8 @@ use crate::cpus::Cpus;
 use crate::link::Link;
 use crate::moves::Cancel;
 use crate::record::{self, Record};
-use crate::worker_pool::WorkerPool;
 use crate::remnants::Remnants;
+use crate::worker_pool::WorkerPool;
 use crate::{Error, Guest, Move, net};
 
 /// An engine's configuration.

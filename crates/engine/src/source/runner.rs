@@ -240,7 +240,6 @@ impl Runner {
                 drop(locked);
                 self.claim.take_if(|_| status.downtime.is_some() || status.phase.is_over());
                 self.rejoin();
-                self.claim.take_if(|_| status.phase.is_over());
                 self.publisher.publish(status, self.outbox.as_deref());
                 return is_finished;
             };
