@@ -107,7 +107,7 @@ def power_cut():
 
 
 def lost_power():
-    (a, b, controller, web), resumes = start_fleet(), threading.Event()
+    (_, b, controller, web), resumes = start_fleet(), threading.Event()
     b.on_call = lambda procedure: procedure == RESUME and (resumes.set(), threading.Event().wait())
     sh(f"{DECANT} vm migrate web --to b --no-wait")
     assert resumes.wait(90), "Resume never came"
