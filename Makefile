@@ -232,6 +232,7 @@ installed-packages: corpus-packages
 
 $(SUITES): installed-packages
 	@$(SUDO) scripts/unpack-debian $@
+	@$(SUDO) scripts/probe-qemu $@
 
 # Only if the machine has none as new as .config/nextest.toml asks for.
 nextest: rust

@@ -84,6 +84,7 @@ impl Debian {
         } else {
             mount("debian", "/usr", "overlay", MountFlags::RDONLY, &*layers)?;
         }
+        give_capabilities(&root, &self.disk)?;
         mount_own_directories(&self.disk)?;
         for (path, handle) in self.kept.iter().zip(handles) {
             fs::create_dir_all(path)?;
@@ -113,6 +114,17 @@ pub(crate) fn unpacked(suite: &str) -> Result<PathBuf> {
     let root = Path::new(UNPACKED).join(suite);
     ensure!(root.exists(), "Debian's {suite} is not there: run `scripts/unpack-debian {suite}`");
     Ok(root)
+}
+
+/// Spares the host's libvirtd its probe of QEMU, if `scripts/probe-qemu` has made that.
+fn give_capabilities(root: &Path, disk: &Path) -> Result<()> {
+    let cache = disk.join("var/cache/libvirt/qemu/capabilities");
+    for file in fs::read_dir(root.join("capabilities/kvm")).into_iter().flatten() {
+        let file = file?;
+        fs::create_dir_all(&cache)?;
+        fs::copy(file.path(), cache.join(file.file_name()))?;
+    }
+    Ok(())
 }
 
 fn mount_own_directories(disk: &Path) -> Result<()> {
