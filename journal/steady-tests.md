@@ -59,3 +59,19 @@ Sixteen scripts now hold their move, and keep their slow links. The others still
 `more_loiterers_than_descriptors_…` once timed out at a load of 50. With a session of its own it passed 12 runs of 12 at a load of 60 to 120, half of them on one core.
 
 `fault-mtu-on-streams` once began its postcopy 4 s late, and ended before its fault. By the code, missing pages are pushed from the pause on, and its 512 MiB take 4 s, so a load that slow leaves none. That was not reproduced.
+
+## A queue that mostly waited
+
+With pinned cores, 2,667 tests took 24.5 minutes, which is 47,000 core-seconds. All but about 80 of them, the heaviest, were then run under `perf stat`, at a load of 50 to 100. All passed, but for one new test whose fix was still to come.
+
+| tests | core-seconds held | cores used, each | change |
+| --- | --- | --- | --- |
+| The scripts' 561 cases | 6,800 | 0.6 | Each host probed two QEMUs as it started. `scripts/probe-qemu` does that once for each suite. A pair of hosts and one move went from 5.2 to 3.3 CPU-s. |
+| Those of the agent, the engine, the fleet and the command | 3,900 | 0.1 to 0.35 | They weigh one core, not two. |
+| Ceph's | 1,750 | 0.35 | One core. They had two for their memory, and the one that was measured took 337 MiB. |
+| Paging, not run | about 6,400, by its earlier times | at most 4 vCPUs | Six cores each, not 16. The other 20 go to tests that mostly wait and start no libvirtd. |
+| The nested machine's | 4,500 | 1.1 | None. A vCPU that waits for a core makes the others spin. |
+
+Those light tests had two cores so that their threads could race. They still have: the second is another light test's. It is always exactly two, since the engine sizes itself by the count.
+
+Half-cores for all tests were not tried. No test's limits, sleeps or workload changed.
