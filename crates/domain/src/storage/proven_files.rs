@@ -136,7 +136,9 @@ impl ProvenFiles {
     ) -> Result<(), DiskError> {
         check_nodes(&self.nodes, libvirt, (domain, pid))?;
         samples::compare((&self.samples, &self.nodes), libvirt, (domain, pid))?;
-        check_loaded((&self.bitmaps, self.broken_bitmaps.as_deref()), libvirt, domain)
+        let written = self.images.iter().filter(|image| image.is_written);
+        let written = Vec::from_iter(written.map(|image| image.path.as_path()));
+        check_loaded((&self.bitmaps, self.broken_bitmaps.as_deref()), &written, libvirt, domain)
     }
 
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.

@@ -4,6 +4,7 @@
 mod full_bitmap;
 pub(crate) mod spares;
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::Disk;
@@ -41,11 +42,12 @@ fn unstored(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<Unstored>, 
 
 /// The bitmaps that QEMU has yet to store, in its account of a block node.
 pub(crate) fn unstored_in(node: &Value) -> impl Iterator<Item = &Value> {
-    let bitmaps = node["dirty-bitmaps"].as_array().filter(|_| node["ro"] == false);
-    bitmaps
-        .into_iter()
-        .flatten()
-        .filter(|it| it["persistent"] == true && it["inconsistent"] != true)
+    sound_in(node).filter(|_| node["ro"] == false)
+}
+
+fn sound_in(node: &Value) -> impl Iterator<Item = &Value> {
+    let bitmaps = node["dirty-bitmaps"].as_array().into_iter().flatten();
+    bitmaps.filter(|it| it["persistent"] == true && it["inconsistent"] != true)
 }
 
 /// The block nodes whose bitmaps reach the destination by way of their images.
@@ -160,8 +162,11 @@ fn node_of(disk: &Disk) -> Value {
 /// copy would store them under the guest as it ends. So the mark serves as a lock, where storage has none.
 /// For such storage, `may_be_broken` lists the only bitmaps that may have that mark, since the source may
 /// have gained others after the proof, or be of a release that names none.
+///
+/// A tenant's snapshot may put an overlay on one of the `written` images between any two of these calls.
 pub(crate) fn check_loaded(
     (expected, may_be_broken): (&[String], Option<&[String]>),
+    written: &[&Path],
     libvirt: &mut Connection,
     domain: &Domain,
 ) -> Result<(), DiskError> {
@@ -170,15 +175,41 @@ pub(crate) fn check_loaded(
     }
     activate(libvirt, domain)?;
     let found = all_bitmaps(libvirt, domain)?;
-    let missing = expected.iter().find(|name| !found.iter().any(|it| it.sound.contains(name)));
+    let mut missing = Vec::from_iter(expected);
+    missing.retain(|name| !found.iter().any(|it| it.sound.contains(name)));
+    if !missing.is_empty() {
+        let covered = bitmaps_in_images(libvirt, domain, (&found, written))?;
+        missing.retain(|name| !covered.contains(name));
+    }
     let mut broken = found.iter().flat_map(|it| &it.broken);
     let taken = broken.find(|name| may_be_broken.is_some_and(|it| !it.contains(name)));
-    missing.or(taken).map_or(Ok(()), |name| {
+    missing.first().copied().or(taken).map_or(Ok(()), |name| {
         Err(DiskError::Refused(format!(
             "the bitmap `{name}` is missing or in use, as after a resume on the source; try again, or \
              delete its checkpoint"
         )))
     })
+}
+
+/// The sound bitmaps, as `TARGET/NAME`, of the `written` images, even if those are read-only by now.
+fn bitmaps_in_images(
+    libvirt: &mut Connection,
+    domain: &Domain,
+    (disks, written): (&[DiskBitmaps], &[&Path]),
+) -> Result<Vec<String>, Error> {
+    let nodes = libvirt.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+    let mut names = Vec::new();
+    for node in nodes.as_array().into_iter().flatten() {
+        let is_it = |(index, _): &(u32, _)| node["node-name"] == format!("libvirt-{index}-format");
+        let owner = disks.iter().find(|found| found.disk.numbered.iter().any(is_it));
+        let is_written = node["file"].as_str().is_some_and(|file| written.contains(&file.as_ref()));
+        if let Some(DiskBitmaps { disk, .. }) = owner.filter(|_| is_written) {
+            let name =
+                |bitmap: &Value| Some(format!("{}/{}", disk.target, bitmap["name"].as_str()?));
+            names.extend(sound_in(node).filter_map(name));
+        }
+    }
+    Ok(names)
 }
 
 /// Undoes what someone else's failed migration may have done to the bitmaps, before a move begins.
