@@ -168,6 +168,10 @@ pub fn remove_autostart_link(domain: &Domain) -> Result<(), Error> {
         .map_err(|error| Error::failed("be kept from autostart", error))
 }
 
+pub(crate) fn has_autostart_link(domain: &Domain) -> bool {
+    xml_file(AUTOSTART_DIR, domain).is_symlink()
+}
+
 /// Undoes [`remove_autostart_link`], while libvirtd still says that autostart is on.
 pub(crate) fn put_back_autostart_link(domain: &Domain) -> Result<(), Error> {
     let link = xml_file(AUTOSTART_DIR, domain);

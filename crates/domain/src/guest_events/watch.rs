@@ -147,8 +147,8 @@ impl Watch {
         self.reason().is_some_and(Reason::is_guests)
     }
 
-    /// Spares the pause a question to QEMU, until [`Self::has_stopped_itself`]. Call it just before Suspend,
-    /// with the guest seen to run. A panic, a power-off and a watchdog each have an event of their own. KVM's
+    /// Spares the pause a question to QEMU, until [`Self::has_stopped_itself`]. Call it before the last look
+    /// that finds the guest running. A panic, a power-off and a watchdog each have an event of their own. KVM's
     /// internal error has none, but a guest that meets one in that instant meets it again on its destination.
     pub fn expect_stop(&self) {
         self.expects_stop.store(true, Ordering::Relaxed);

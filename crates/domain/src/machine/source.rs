@@ -480,9 +480,9 @@ impl Attempt<'_> {
         self.calls([Call::RemoveAutostart, Call::BlockStart])?;
         if !self.ledger.is_streamed {
             // The guest runs until Suspend, so the rest adds nothing to its pause.
-            self.calls([Call::BlockResume { is_late: false }, Call::Anchor])?;
+            self.calls([Call::BlockResume { is_late: false }, Call::Anchor, Call::ExpectStop])?;
             self.look_before_pause()?;
-            self.calls([Call::ExpectStop, Call::Suspend])?;
+            self.call(Call::Suspend)?;
         }
         self.call(Call::LookAtGuest)?;
         let state = self.state()?;

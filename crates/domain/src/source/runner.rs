@@ -210,11 +210,7 @@ impl<'a> Runner<'a> {
             Question::LockDefinition => definition::lock_unchanged(domain, copy.record().stamp)?,
             Question::IsAutostartOn => self.connection()?.autostart(domain)?,
             Question::LacksAutostartLink => {
-                !definition::file_of(domain)
-                    .with_file_name("autostart")
-                    .join(format!("{}.xml", domain.name))
-                    .is_symlink()
-                    && self.connection()?.autostart(domain)?
+                !definition::has_autostart_link(domain) && self.connection()?.autostart(domain)?
             }
             // Only the agent that has begun the move has a guard.
             Question::IsGuardAtWork => departure.watch.is_some() && copy.is_locked_by_guard(),

@@ -92,6 +92,9 @@ impl World {
             }
             self.turn()?;
         }
+        if self.dice.one_in(16) {
+            self.restart();
+        }
         let hosts = self.dice.pick(&[[1, 0], [0, 1], [1, 1]]);
         let weights: [_; 2 * KINDS] =
             std::array::from_fn(|kind| hosts[kind / KINDS] * self.dice.pick(&[0, 0, 1, 3, 8]));
@@ -373,6 +376,14 @@ impl World {
         }
     }
 
+    /// A tenant destroys the domain and starts it again, between two of the agent's calls.
+    fn restart(&mut self) {
+        for command in [Command::Destroy, Command::Start] {
+            self.source.host.obey(command);
+            self.dice.tell("  the source's tenant", command);
+        }
+    }
+
     fn trouble_source(&mut self, kind: usize) {
         use Command::*;
         let (source, roll) = (&mut self.source, self.dice.below(16));
@@ -422,18 +433,12 @@ impl World {
                 host.obey(Resume);
                 "root removes the blocker, and resumes the guest"
             }
+            1 if roll > 7 => return,
             1 if roll < 7 => {
                 host.end_qemu();
                 return self.dice.tell("  the source", "QEMU dies");
             }
-            1 => {
-                // A tenant does that between two of the agent's calls.
-                [Destroy, Start]
-                    .into_iter()
-                    .filter(|_| roll < 8)
-                    .for_each(|command| host.obey(command));
-                return self.dice.tell("  the source's tenant may restart it", roll < 8);
-            }
+            1 => return self.restart(),
             2 if roll < 6 && host.is_up() => {
                 host.libvirtd = Libvirtd::Frozen;
                 "libvirtd freezes"
