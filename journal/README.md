@@ -131,7 +131,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A rebalance counts what it has done](counting-a-rebalance.md).
 - [A soak of a domain's files](files-soak.md).
 - [Finish is the handover](finish-is-the-handover.md).
-- [One ledger and one machine](one-ledger-one-machine.md) for a domain's move: the destination's, what its simulator found, and the steps that remain.
+- [One ledger and one machine](one-ledger-one-machine.md) for a domain's move: each side's, what their simulator found, and the pause.
 - [Forty seeds of the history's check](forty-seeds.md).
 - [The checks from outside at aff92364](record-at-aff92364.md).
 - [No postcopy in a call that is passed on](no-postcopy-when-passed-on.md).
@@ -524,7 +524,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RC4](bug-rc4-definition-not-synced.md). A power cut after a call that was passed on left the domain defined nowhere.
 - [RD1](bug-rd1-postcopy-with-no-finish.md). A passed-on postcopy lost its guest if the destination's libvirtd was away.
 - [RD2](bug-rd2-proof-outlives-its-agent.md). A dead agent's proof barred the domain's next arrival.
-- [RD3](bug-rd3-suspend-just-before-a-fault.md). A suspend just before a fault of the source is undone.
+- [RD3](bug-rd3-suspend-just-before-a-fault.md). A suspend just before a fault of the source was undone.
 - [RD4](bug-rd4-killed-agent-leaves-a-tmpfs.md). An agent that was killed in Prepare left a tmpfs mounted.
 - [RD5](bug-rd5-suspend-before-perform.md). A suspend between a caller's Begin and its Perform was undone.
 - [RD6](bug-rd6-late-reply-kills-the-guest.md). A restarted libvirtd killed a guest whose disk was being copied.

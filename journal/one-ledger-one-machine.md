@@ -3,11 +3,10 @@
 **Problem.** The engine's handover is a pure machine under a model, and it holds. A domain's was not. Its destination decided between two calls to libvirt, and its model checked only the 15 lines that weigh evidence.
 [DS1](bug-ds1-frozen-destination.md) was a line outside those, and [SO7](bug-so7-resumed-source-leaves-a-copy.md) a rule that no model had.
 
-**So far.** The destination, from the commit to its conclusion, is `machine/destination.rs`: one function from the ledger, what the host shows and the last answer to the next call. `destination/runner.rs` makes the calls.
-A new agent runs the same loop, on the record as 4f8810de writes it. `handover.rs`, `evidence.rs`, `model.rs` and the decisions in `Arrival`'s `kill`, `define` and `conclude` are gone.
-The source, the agent's recovery and the set-up have not joined, and the records are still many.
+**Now.** Each side is one function with no I/O, from its record, what the host shows and the answers so far to the next call: `machine/source.rs` and `machine/destination.rs`. A runner makes the calls, in a new agent and in the move's guard too.
+One simulator runs both. [The ledger](ledger.md) and [the set-up](one-set-up.md) have their own files.
 
-## Choices
+## The destination's machine
 
 | question | options | choice |
 | --- | --- | --- |
@@ -24,9 +23,9 @@ The machine adds no call and no sync to the pause. These are the destination's, 
 | Syncs, with a shared disk | 0 | 0 | |
 | Syncs, with a copied disk | 3 | 3 | |
 
-## What the simulator found
+### What its simulator found
 
-It runs 3 million seeds in 26 s. With DS1 planted again it breaks a promise at seed 14, and with SO7 at seed 8. It also catches each of the old model's seven false witnesses.
+These are from the first simulator, which had only the destination. Its seeds mean other runs now.
 The first three of these are in 4f8810de. None was reproduced on a real host: each needs two or three faults within milliseconds.
 
 | seed | what | now |
@@ -44,20 +43,51 @@ Three more showed as the decisions were written down in one place.
 - "The job is still open" was read before the kill, so a late Finish and a resume could get in between. It is now read after the signal.
 - A kill could report "never ran" while the resume's thread recorded the opposite. A decision and its entry are now made under one lock.
 
-**What it does not cover.** The engine and the source are a few lines of model, and not `core`'s machines. Each call is one step, though `Check` and `Settle` make several. The fake was written from what the lab and the regression cases show, and nothing compares it with the real libvirtd yet.
+## The source's machine
 
-## The steps that remain
+It replaced `steps/`, the decisions in `source.rs` and in `Job`'s `Drop`, and the agent's own ways to resolve a held copy. A copy whose record is lost is adopted, and takes the same path as any other.
 
-The ledger is to be one file for each domain on each host, `/var/lib/libvirt/decant/ledger/UUID`. It holds the latest move: its id, side, peer, boot, QEMU, files and entries. One function writes it.
-An entry that only matters while QEMU lives needs no sync, since a power cut ends that QEMU: a ledger of an earlier boot reads as "any unsynced entry may have been made". So the pause needs no more syncs than it has.
+| form | verdict |
+| --- | --- |
+| A table of steps, as the destination has | The source's way back has some 40 calls, in loops and in parts that three goals share. Each would need a step that carries its caller's place. |
+| An `async fn`, polled by the simulator | Its state is no value that can be printed or compared. |
+| **Sequential code that is run again from its start on the answers so far** | It reads like the code that it replaced, so the port could be checked line by line, and it is still a function of values. An attempt of *n* calls costs *n*² steps of nanoseconds. |
 
-| step | replaces | what decides then |
-| --- | --- | --- |
-| 1. The destination's lasting notes | `decant/unfinished`, `UUID.arriving`, `UUID.unwritten`, `decant-unused-arrivals`, the note of doubt | A goal for "after a boot" takes over `drop_idle_doubts`, `unwritten_variables::settle_all` and `fleeting::clear_up`. Verdicts become answers. |
-| 2. The source's machine, on today's record | `steps/`, and the decisions in `source.rs` and `vm resolve` | `machine/source.rs`. The simulator gets a second host, and `core`'s two handovers in place of its model. It should then find SS1. |
-| 3. The source's lasting notes | `decant-leaving`, `UUID.{leaving,gone,aside,missing,owed}`, `decant-departures`, `decant/verdicts` | One function says whether a blocker is needed, for both sides. |
-| 4. The attribute on the RAM file | `Record`, `decant/ending`, `decant-owners`, `decant-kept-owners`, `decant-forced-*` | The ledger's unsynced entries. The move's guard and the proxy append under its lock. |
-| 5. The set-up | Its three leaders | Goals before the commit. A dry run stops before Prepare. |
+The first two were not built. The destination kept its table, which was tested and is short enough.
 
-Each step reads the old files once, as the agent starts, writes the ledger, syncs it, and only then removes them. Its test is a directory that 4f8810de left at each row of the lab's table of kills, with and without a power cut.
-`decant-definitions` and `decant-proven-*` stay: libvirt and QEMU read those, so they are effects, which the ledger names.
+**It did not come out smaller.** The source had 1,795 lines besides its tests, and has 2,570, with 290 of those for the names and meanings of its calls, and some for the fixes below. A call that was one line is now a variant, its use and its runner's arm.
+The simulator grew from 977 lines to 2,800. `Vmm` lost one of its five ways to ask whether a guest has run. Of the other four, two block and two must not, and each has another caller.
+
+## The simulator of both sides
+
+It runs both machines, `core`'s two handovers and the guard, by either carrier: about 20,000 seeds a second on one core. Planted again, DS1 breaks a promise at seed 126, SO7 at 507 and SS1 at 18,966.
+So does each of 16 calls of the source's if it is left out, which takes the place of the old model's wrong orders, and each of seven false witnesses.
+
+None of these was reproduced on a real host. All but the last were in the code before it became a machine.
+
+| what | now |
+| --- | --- |
+| A thawed agent and its guard undid one pause side by side, and left the guest paused for good. | [The agent waits for its guard](bug-c5-paused-while-the-agent-is-down.md#a-thawed-agent-beside-its-guard). |
+| A thawed agent took the autostart link away after its guard had put it back, and then died. | The conclusion puts back a link that libvirt believes in. |
+| A thawed agent wrote `Asked` over its guard's `None`, and then resumed a guest that its owner had suspended. | An entry is taken back if the job has ended meanwhile, as `Saved` already was. |
+| A guest that was suspended, ran for an instant and fell asleep could never be suspended again, so its failed move never ended. | A sleeper is left asleep. |
+| A suspend before the stream's start was lost if the set-up then failed. | It is noted before `Asked`. |
+| After a cancel, a suspended guest was suspended twice, which undid a resume in between. | Once. |
+| A suspend just after a failed stream was undone. | Any last `stop` in [QEMU's log](bug-rd3-suspend-just-before-a-fault.md) counts. |
+| A call that I added between the last look and Suspend widened [A13](bug-a13-suspend-undone.md). | It comes before that look. |
+
+One more showed in the port: any state of libvirt's that the way back did not list counted as "resumed". It now asks again, and resumes a guest that is paused for an unknown reason.
+
+**What it excuses,** each in one named flag of `world.rs`: the instants of A13, SO9, and a second death after the guard has stood in for a frozen agent. That last is of the guard or libvirtd, and can cost a suspend or the autostart: 4 seeds in 3 million.
+The thawed agent writes its whole stale record, and a libvirtd that has restarted no longer believes in the link.
+
+**What it does not cover.** Pages, the disks' copies, leases, the source's power, and the ledger, which has [its own model](ledger.md#the-model). Each call is one step, though `Check`, `Settle` and `SaveDevices` make several.
+That hid one loss, which the regression cases found instead: [an activation that failed unnoticed](bug-re9-waiting-call-aborts-qemu.md).
+
+### Against the real libvirtd
+
+The fake hosts were made to play the lab's table of kills, 200 seeds a cell, and their endings were written down: seven processes, eight moments, two carriers. Real hosts then ended all 112 in a listed way, at the first try, at a load of 60 to 95.
+108 cells have one ending. In the other four a dead guard is noticed before the commit or not, as chance has it.
+
+The fake's first table had lost guests in four more cells, and both causes were its own. It let a libvirtd restart between two calls of a microsecond each, which the seeds still do, and it was slow to tell a destination that it had all its pages.
+Only where the guest ends is compared, and not each call's answer.
