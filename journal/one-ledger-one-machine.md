@@ -74,6 +74,7 @@ None of these was reproduced on a real host. All but the last were in the code b
 | A suspend before the stream's start was lost if the set-up then failed. | It is noted before `Asked`. |
 | After a cancel, a suspended guest was suspended twice, which undid a resume in between. | Once. |
 | A suspend just after a failed stream was undone. | Any last `stop` in [QEMU's log](bug-rd3-suspend-just-before-a-fault.md) counts. |
+| A domain was restarted between two calls of a pause, which went on to suspend and block the new QEMU. | No call that would harm a later QEMU is made once the move's has ended. |
 | A call that I added between the last look and Suspend widened [A13](bug-a13-suspend-undone.md). | It comes before that look. |
 
 One more showed in the port: any state of libvirt's that the way back did not list counted as "resumed". It now asks again, and resumes a guest that is paused for an unknown reason.

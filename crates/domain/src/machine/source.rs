@@ -236,6 +236,18 @@ pub(crate) enum Call {
     TurnAutostartOff,
 }
 
+impl Call {
+    /// Whether it would harm a later QEMU of the domain, which a tenant may have started.
+    fn needs_qemu(self) -> bool {
+        use Call::*;
+        let pauses = matches!(
+            self,
+            Perform | RemoveAutostart | BlockStart | BlockResume { .. } | Anchor | Suspend
+        );
+        pauses || matches!(self, SaveDevices | Cancel | Resume | Wake | MendStop | Confirm { .. })
+    }
+}
+
 /// A call that answers yes or no.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Question {
@@ -749,6 +761,10 @@ impl Attempt<'_> {
         self.call(Call::RemoveAnchor)?;
         self.restore_autostart(false)?;
         self.record(Pause::None)?;
+        // A guard that has stepped in since may yet fail half way, and must not find that entry.
+        if let Err(failure) = catch(self.yield_to_guard())? {
+            return self.record(Pause::Asked).and(Err(failure));
+        }
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.calls([Call::Record(Entry::Suspended(false)), Call::Announce, Call::ClearMirror])
     }
@@ -877,6 +893,7 @@ impl Attempt<'_> {
     }
 
     fn answer(&mut self, call: Call) -> Flow<Answer> {
+        require(self.is_alive || !call.needs_qemu(), Refusal::Exited)?;
         let &(answer, _) = self.turns.get(self.turn + 1).ok_or(Next::Call(call))?;
         self.turn += 1;
         if matches!(answer, Answer::Failed) { Err(Next::Failed(self.turn)) } else { Ok(answer) }

@@ -34,6 +34,8 @@ enum Promise {
     OneCopy,
     /// While the guest may run elsewhere, nothing can start its domain on the source, or abort its QEMU there.
     Barred,
+    /// A source leaves any later QEMU of the domain alone.
+    OwnQemu,
     /// The guest arrives only on the disks that were examined.
     ProvenDisks,
     /// The source's copy is discarded only for a guest that has been used elsewhere, or has passed its checks.

@@ -83,6 +83,8 @@ pub struct Source {
     pub is_forced_late: bool,
     /// A call that does nothing, to show that a promise needs it.
     pub skipped: Option<Call>,
+    /// Whether the machine has changed the domain though it knew that its QEMU had ended.
+    pub has_strayed: bool,
     pub last_call: Option<Call>,
     pub calls: Vec<Call>,
 }
@@ -126,6 +128,7 @@ impl Source {
             is_forced: false,
             is_forced_late: false,
             skipped: None,
+            has_strayed: false,
             last_call: None,
             calls: Vec::new(),
         }
@@ -449,6 +452,11 @@ impl Source {
         };
         if let Some(answer) = answer {
             dice.tell(who, (attempt.goal, call, answer));
+            let is_change = matches!(
+                call,
+                Call::Suspend | Call::Resume | Call::Cancel | Call::Anchor | Call::Confirm { .. }
+            );
+            self.has_strayed |= is_change && !attempt.turns[attempt.turns.len() - 1].1.is_alive;
             self.last_call = Some(call);
             self.calls.push(call);
             attempt.turns.push((answer, self.facts(process, attempt.has_lock)));
@@ -660,7 +668,7 @@ impl Source {
                 true
             }
             Call::Watch => process.watch.replace(false).is_none(),
-            Call::Track if !is_alive => return Some(Answer::Failed),
+            Call::Track | Call::SaveDevices if !is_alive => return Some(Answer::Failed),
             Call::LookAtGuest if process.watch != Some(false) || host.guest == Guest::Panicked => {
                 return Some(Answer::Failed);
             }

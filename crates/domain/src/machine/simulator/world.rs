@@ -159,6 +159,7 @@ impl World {
                 is_used && (self.is_taken_back || here.has_run_since_save && !self.is_sabotaged),
                 Promise::OneCopy,
             ),
+            (source.has_strayed, Promise::OwnQemu),
             (has_left && is_open, Promise::Barred),
             (source.is_alive() && would_abort && here.guest == Guest::Paused, Promise::Barred),
             (is_used && here.has_other_disks, Promise::ProvenDisks),
