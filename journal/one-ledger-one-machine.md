@@ -75,15 +75,13 @@ None of these was reproduced on a real host. All but the last were in the code b
 | After a cancel, a suspended guest was suspended twice, which undid a resume in between. | Once. |
 | A suspend just after a failed stream was undone. | Any last `stop` in [QEMU's log](bug-rd3-suspend-just-before-a-fault.md) counts. |
 | A domain was restarted between two calls of a pause, which went on to suspend and block the new QEMU. | No call that would harm a later QEMU is made once the move's has ended. |
+| A guard died between the suspend and the resume that renew a lease, and its thawed agent wrote its last entry over the guard's. The guest stayed paused: one seed in 4 million. | The guard notes a renewal beside the record, and the conclusion finishes it. |
 | A call that I added between the last look and Suspend widened [A13](bug-a13-suspend-undone.md). | It comes before that look. |
 
 One more showed in the port: any state of libvirt's that the way back did not list counted as "resumed". It now asks again, and resumes a guest that is paused for an unknown reason.
 
 **What it excuses,** each in one named flag of `world.rs`: the instants of A13, SO9, and a second death after the guard has stood in for a frozen agent. That last is of the guard or libvirtd, and can cost a suspend or the autostart: 4 seeds in 3 million.
 The thawed agent writes its whole stale record, and a libvirtd that has restarted no longer believes in the link.
-
-**One seed in 4 million still fails,** 4858197, and is not excused. The agent freezes just before its last entry, its guard dies between the suspend and the resume that renew a lease, and the thawed agent then writes that entry over the guard's.
-The guest stays paused until `virsh resume`. It would take a note of the guard's that the agent cannot overwrite.
 
 **What it does not cover.** Pages, the disks' copies, leases, the source's power, and the ledger, which has [its own model](ledger.md#the-model). Each call is one step, though `Check`, `Settle` and `SaveDevices` make several.
 That hid one loss, which the regression cases found instead: [an activation that failed unnoticed](bug-re9-waiting-call-aborts-qemu.md).

@@ -5,8 +5,33 @@
 //! given up, which only its owner can do, and libvirt takes them all anew.
 
 use std::fs;
+use std::path::PathBuf;
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error, LeaseOwner, XmlView};
+use decant_vmm::Process;
+
+use crate::carrier::sockets::private_directory;
+use crate::resume_blocker::give_file;
+
+/// In QEMU's own directory, so it goes with the domain.
+const RENEWAL_NOTE: &str = "decant-renewal";
+
+/// Notes whether decant has suspended the guest only to take its leases again. The guest must run again
+/// even if that cannot be noted.
+pub(crate) fn note_renewal(domain: &Domain, qemu: Option<&Process>, is_on: bool) {
+    match is_on {
+        true => _ = give_file(domain, RENEWAL_NOTE, &[]),
+        false => _ = renewal_note(qemu).map(fs::remove_file),
+    }
+}
+
+pub(crate) fn is_renewing(qemu: Option<&Process>) -> bool {
+    renewal_note(qemu).is_some_and(|note| note.symlink_metadata().is_ok())
+}
+
+fn renewal_note(qemu: Option<&Process>) -> Option<PathBuf> {
+    Some(private_directory(qemu?).ok()?.join(RENEWAL_NOTE))
+}
 
 pub fn resume(connection: &mut Connection, domain: &Domain, qemu_pid: i32) -> Result<(), Error> {
     let mut outcome = connection.resume(domain);

@@ -193,6 +193,9 @@ pub(crate) enum Call {
     ForestallAbort,
     /// Activates the disks of a guest that stays paused.
     Activate,
+    /// Notes beside the record, which a thawed agent writes over, that the guest is suspended to renew its
+    /// leases. The agent that has begun the move leaves that note to its guard.
+    NoteRenewal(bool),
     Resume,
     /// Wakes a sleeping guest that QEMU's stream has sent.
     Wake,
@@ -213,7 +216,7 @@ pub(crate) enum Call {
     },
     Announce,
     StopSampling,
-    /// Removes the move's marker of a forced suspend, and its snapshots of RBD images. If the guest stays,
+    /// Removes the move's notes of a forced suspend and of a renewal, and its snapshots of RBD images. If the guest stays,
     /// [recovery](super::recovery) then lowers any start blocker.
     ForgetMove,
 
@@ -289,6 +292,7 @@ pub(crate) enum Question {
     /// Whether QEMU is one before 10.0.
     AbortsOnInactiveDisks,
     HasLockManager,
+    HasRenewalNote,
     /// Whether a refused resume has loaded the images' bitmaps, which QEMU would store under the guest.
     HasReloadedBitmaps,
 }
@@ -650,6 +654,10 @@ impl Attempt<'_> {
     }
 
     fn hand_back(&mut self) -> Flow {
+        // The guard is gone by now, perhaps half way through.
+        if self.ledger.pause == Pause::None && self.ask(Question::HasRenewalNote)? {
+            self.record(Pause::Asked)?;
+        }
         let resumed =
             self.stay().and_then(|()| self.undo_force()).and_then(|()| self.undo_late_steps());
         let resumed = catch(resumed.and_then(|()| self.call(Call::StopSampling)))?;
@@ -795,7 +803,7 @@ impl Attempt<'_> {
         let may_lack_leases = self.ledger.is_streamed || self.job != Job::Open;
         if may_lack_leases && self.ask(Question::HasLockManager)? && self.state()? == State::Running
         {
-            self.call(Call::Suspend)?;
+            self.calls([Call::NoteRenewal(true), Call::Suspend])?;
         }
         self.call(if self.job == Job::Open { Call::Cancel } else { Call::ReleaseJob })?;
         // A cancel resumes only a guest that ran at Begin, and keeps quiet if it cannot.
@@ -811,6 +819,7 @@ impl Attempt<'_> {
             State::Running | State::Crashed | State::Paused(IoError | Other(_)) => {}
             _ => return Err(Next::Refused(Refusal::Unsettled(state))),
         }
+        self.call(Call::NoteRenewal(false))?;
         // Only a resume makes libvirt forget that it has blamed the pause on the move. It suspends no sleeper.
         if is_suspended && state != State::Asleep { self.call(Call::Suspend) } else { Ok(()) }
     }

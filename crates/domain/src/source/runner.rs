@@ -24,7 +24,7 @@ use crate::storage::images::unlocked::has_reloaded_bitmaps;
 use crate::storage::network::{samples, snapshots};
 use crate::suspension::is_paused_for;
 use crate::workarounds::interrupts;
-use crate::{End, read_status, resume_blocker, start_blocker, suspension};
+use crate::{End, leases, read_status, resume_blocker, start_blocker, suspension};
 
 /// How long [`Question::TryLock`] waits.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
@@ -237,6 +237,7 @@ impl<'a> Runner<'a> {
                 .is_some_and(|job| job.is_outgoing_migration()),
             Question::MustBlockLate => resume_blocker::follows_stream(self.connection()?, domain)?,
             Question::AbortsOnInactiveDisks => activation::may_abort(self.connection()?, domain)?,
+            Question::HasRenewalNote => leases::is_renewing(copy.process().ok()),
             Question::HasLockManager => copy.libvirt.has_lock_manager(),
             Question::HasReloadedBitmaps => has_reloaded_bitmaps(self.connection()?, domain)?,
             Question::IsExaminedQemu => {
@@ -341,6 +342,8 @@ impl Caller for Runner<'_> {
             }
             Call::ForestallAbort => copy.take_disks_back(self.connection()?)?,
             Call::Activate => copy.activate(self.connection()?)?,
+            Call::NoteRenewal(_) if departure.watch.is_some() => {}
+            Call::NoteRenewal(is_on) => leases::note_renewal(domain, copy.process().ok(), is_on),
             Call::Resume => copy.resume(self.connection()?)?,
             Call::Wake => monitor::wake_if_sent(self.connection()?, domain)?,
             Call::OpenMonitor => self.monitor = Some(monitor::open(copy.process()?)?),
@@ -374,6 +377,7 @@ impl Caller for Runner<'_> {
             }
             Call::ForgetMove => {
                 suspension::end(domain);
+                leases::note_renewal(domain, copy.process().ok(), false);
                 snapshots::remove_all(libvirt, domain);
                 if self.end == Some(End::Runs) {
                     self.close();

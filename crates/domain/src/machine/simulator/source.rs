@@ -57,6 +57,7 @@ pub struct Process {
     pub attempts: Vec<Attempt>,
     /// Whether it follows the guest's events, and whether it has seen a panic.
     watch: Option<bool>,
+    has_begun: bool,
     pub is_frozen: bool,
 }
 
@@ -71,6 +72,7 @@ pub struct Source {
     /// It has attempts only while it steps in.
     pub guard: Option<Process>,
     is_guarded: bool,
+    has_renewal_note: bool,
     /// The move's QEMU.
     qemu: Option<u32>,
     pub serves_pages: bool,
@@ -91,7 +93,14 @@ pub struct Source {
 
 impl Process {
     fn new(record: Record) -> Self {
-        Self { record, job: None, attempts: Vec::new(), watch: None, is_frozen: false }
+        Self {
+            record,
+            job: None,
+            attempts: Vec::new(),
+            watch: None,
+            has_begun: false,
+            is_frozen: false,
+        }
     }
 
     fn has(&self, is_meant: impl Fn(Goal) -> bool) -> bool {
@@ -120,6 +129,7 @@ impl Source {
             engine: None,
             guard: None,
             is_guarded: false,
+            has_renewal_note: false,
             qemu: Some(0),
             serves_pages: false,
             outbox: VecDeque::new(),
@@ -511,8 +521,12 @@ impl Source {
             Call::ForgetMove
                 if matches!(attempt.goal, Goal::Conclude(End::Runs) | Goal::Resolve) =>
             {
+                self.has_renewal_note = false;
                 std::mem::take(&mut host.is_start_blocked)
             }
+            Call::Ask(HasRenewalNote) => self.has_renewal_note,
+            Call::NoteRenewal(_) if process.has_begun => true,
+            Call::NoteRenewal(is_on) => std::mem::replace(&mut self.has_renewal_note, is_on),
             Call::Reload => {
                 process.record = self.record;
                 true
@@ -659,6 +673,7 @@ impl Source {
             Call::Begin => {
                 // A source that has looked first finds its QEMU only now.
                 self.qemu = host.examined.map_or(self.qemu, |_| host.qemu);
+                process.has_begun = true;
                 process.job.replace(Job::Open).is_none()
             }
             Call::Rejoin => {
