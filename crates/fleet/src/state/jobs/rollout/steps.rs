@@ -142,6 +142,9 @@ impl Fleet {
             self.keep_last_lines(name, order.id);
             self.await_return(name);
             self.amend(name, |intent| intent.reboot_order = next);
+        } else if run.is_none() && !done && host.has_overtaken(order) {
+            let why = format!("it came back on {}", host.kernel().unwrap_or("an unknown kernel"));
+            self.fall_back(name, RebootOrder { is_kexec: false, ..order }, why);
         } else if run.is_none() && !done {
             // Something else has rebooted the host before its step began.
             self.reorder(name, order.is_kexec);
@@ -279,6 +282,15 @@ impl HostRecord {
 
     pub(super) fn run_of(&self, id: u64) -> Option<&StepRun> {
         self.latest_step().filter(|run| run.id == id)
+    }
+
+    /// Whether the host has gone on to a later step than `order`, which is then from an old copy of the store.
+    fn has_overtaken(&self, order: RebootOrder) -> bool {
+        self.latest_step().is_some_and(|run| match run.step {
+            Step::Install => false,
+            Step::Kexec => order.is_kexec,
+            Step::Reboot | Step::Confirm => true,
+        })
     }
 
     fn refusal_of(&self, id: u64) -> Option<&Failure> {
