@@ -64,6 +64,9 @@ pub struct Host {
     pub used_mib: u64,
     /// How many VMs the host holds a copy of.
     pub vms: usize,
+    /// How many of those are still arriving, and so count on their sources too.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub arriving_vms: usize,
     /// The host's drain, from the request until the host is uncordoned.
     pub drain: Option<Drain>,
     /// Tells that drain from any other of the host's. A rollout's has that rollout's `started_ms`.

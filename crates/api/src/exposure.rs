@@ -16,7 +16,7 @@ pub struct Exposure {
     pub hosts: usize,
     /// How many of those do not answer.
     pub silent_hosts: usize,
-    /// How many VMs those hosts have a copy of.
+    /// How many VMs those hosts have. One that is moving counts on its source.
     pub vms: usize,
 }
 

@@ -49,6 +49,9 @@ pub struct HostSummary {
     pub blockers: Vec<Blocker>,
     /// How many VMs the host holds a copy of.
     pub vms: usize,
+    /// How many of those are still arriving, and so count on their sources too.
+    #[serde(default, skip_serializing_if = "crate::controller::is_default")]
+    pub arriving_vms: usize,
     /// The memory of the host's VMs, and of those on their way to it.
     pub used_mib: u64,
     /// The limit on that memory.

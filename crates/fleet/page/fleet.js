@@ -13,7 +13,7 @@ const NAMED = 48;
 const NAMED_BY_KERNEL = 8;
 
 const naturally = new Intl.Collator("en", { numeric: true }).compare;
-const sum = (hosts, key) => hosts.reduce((total, host) => total + host[key], 0);
+const sum = (hosts, key) => hosts.reduce((total, host) => total + (host[key] ?? 0), 0);
 
 let descriptions = new Map();
 let pointedAt;
@@ -51,7 +51,7 @@ function showKernels(hosts) {
   const kernels = [...Map.groupBy(hosts.filter((host) => host.kernel), (host) => host.kernel)].sort(([a], [b]) => naturally(b, a));
   const toRow = ([kernel, members]) => {
     const names = members.length <= NAMED_BY_KERNEL ? `: ${members.map((host) => host.host).join(", ")}` : "";
-    return make("div", {}, `Kernel ${kernel} has ${count(sum(members, "vms"), "VM")} on ${count(members.length, "host")}${names}`);
+    return make("div", {}, `Kernel ${kernel} has ${count(sum(members, "vms") - sum(members, "arriving_vms"), "VM")} on ${count(members.length, "host")}${names}`);
   };
   show("kernels", ...kernels.map(toRow));
 }

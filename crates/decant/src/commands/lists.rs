@@ -75,7 +75,9 @@ impl Hosts {
         listed: &[Host],
         controller: &ControllerClient,
     ) -> Option<Exposure> {
-        let facts = listed.iter().map(|host| (host.reachable, host.kernel.as_deref(), host.vms));
+        let facts = listed.iter().map(|host| {
+            (host.reachable, host.kernel.as_deref(), host.vms.saturating_sub(host.arriving_vms))
+        });
         let is_whole = self.rack.is_none() && self.state.is_none() && self.limit.is_none();
         match &self.not_on {
             _ if !is_whole => None,

@@ -69,7 +69,7 @@ fn show_kernels(hosts: &[HostSummary], scrape: &Scrape) {
     let mut sums = BTreeMap::<_, [f64; 2]>::new();
     for host in hosts {
         let [hosts, vms] = sums.entry(host.kernel.as_deref().unwrap_or("unknown")).or_default();
-        (*hosts, *vms) = (*hosts + 1.0, *vms + host.vms as f64);
+        (*hosts, *vms) = (*hosts + 1.0, *vms + host.vms.saturating_sub(host.arriving_vms) as f64);
     }
     let series =
         |index: usize| sums.iter().map(move |(kernel, sum)| ([kernel.to_string()], sum[index]));

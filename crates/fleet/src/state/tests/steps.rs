@@ -160,7 +160,10 @@ impl Site {
             self.script.fleet.finished(&order, answer);
         }
         let is_on_trial = self.steps.as_ref().is_some_and(|steps| steps.is_on_trial);
-        assert!(!is_on_trial || self.is_closed(), "a host on trial takes VMs");
+        assert!(
+            !is_on_trial || self.away.is_some() || self.is_closed(),
+            "a host on trial takes VMs"
+        );
     }
 
     fn run_for(&mut self, seconds: u64) {
@@ -224,6 +227,24 @@ fn each_step_begins_once_wherever_the_leader_is_lost() {
 }
 
 #[test]
+fn no_step_reboots_a_host_again_for_a_store_that_was_put_back() {
+    for (copy_at, restore_at) in
+        (0..30).flat_map(|copy| (copy..30).map(move |restore| (copy, restore)))
+    {
+        let mut site = Site::started(&[(Kexec, FallsBack), (Full, FallsBack)]);
+        (0..copy_at).for_each(|_| site.tick());
+        let copy = site.script.store.clone();
+        (copy_at..restore_at).for_each(|_| site.tick());
+        site.script.store = copy;
+        site.change_leader();
+        site.script.fleet.handle_old_store("a", 1);
+        site.run_for(100);
+        let reboots = Vec::from_iter(site.steps_begun().into_iter().filter(|step| step.reboots()));
+        assert!([Kexec, Full].starts_with(&reboots), "{copy_at} {restore_at}: {reboots:?}");
+    }
+}
+
+#[test]
 fn a_host_that_falls_back_lends_its_room_and_is_counted_as_exposed() {
     let mut site = Site::started(&[(Kexec, FallsBack), (Full, FallsBack)]);
     site.run_for(100);
@@ -233,6 +254,14 @@ fn a_host_that_falls_back_lends_its_room_and_is_counted_as_exposed() {
     assert_eq!(exposure.to_string(), "1 VM on 2 hosts is not on 6.2");
     let request = StartVm { spec: VmSpec::new("new", 9, "vmm"), host: None };
     assert_eq!(site.script.fleet.start_vm(request).unwrap().host, "b");
+}
+
+#[test]
+fn a_vm_that_is_moving_is_exposed_once() {
+    let (mut script, _) = Script::draining();
+    let policy = Policy { host_steps: None, ..policy() };
+    script.fleet.start_rollout(StartRollout { hosts: Vec::new(), policy }, 0).unwrap();
+    assert_eq!(script.fleet.rollout().unwrap().exposure.unwrap().vms, 1);
 }
 
 #[test]

@@ -191,6 +191,7 @@ impl Fleet {
             claimed_mib: Some(host.claimed_mib()).filter(|&mib| mib > host.capacity_mib()),
             used_mib,
             vms,
+            arriving_vms: host.arriving_vms(),
             shut_off: host
                 .shut_off()
                 .take_while(|_| host.has_drain() || host.is_patching())
@@ -205,6 +206,14 @@ impl Fleet {
                 .or(is_shutdown_scheduled.then(|| Wait::Shutdown.to_string())),
             needs_confirm: self.is_witness(name),
         }
+    }
+}
+
+impl HostRecord {
+    /// See [`controller::Host::arriving_vms`].
+    pub(in crate::state) fn arriving_vms(&self) -> usize {
+        let is_arriving = |vm: &&Vm| matches!(vm.state, VmState::Incoming | VmState::Postcopy);
+        if self.is_in_motion() { self.copies().iter().filter(is_arriving).count() } else { 0 }
     }
 }
 

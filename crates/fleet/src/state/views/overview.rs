@@ -81,6 +81,7 @@ impl Fleet {
             compute_service: view.compute_service,
             blockers,
             vms: view.vms,
+            arriving_vms: view.arriving_vms,
             used_mib: view.used_mib,
             capacity_mib: view.capacity_mib,
             shut_off: view.shut_off,

@@ -65,7 +65,13 @@ impl Fleet {
         let hosts = self.hosts.iter();
         Exposure::of(
             kernel,
-            hosts.map(|(name, host)| (host.reachable, host.kernel(), self.load_of(name, host).0)),
+            hosts.map(|(name, host)| {
+                (
+                    host.reachable,
+                    host.kernel(),
+                    self.load_of(name, host).0.saturating_sub(host.arriving_vms()),
+                )
+            }),
         )
     }
 
