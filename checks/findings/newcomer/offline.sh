@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority|kept-address
+# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority|kept-address|steps
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -72,6 +72,11 @@ kept-file)
     enroll || bug "a setting with a comment is refused"
     sed -i 's/^inject = .*/inject = false # true is for the engine/' $config
     ! enroll || bug "a comment is taken for the setting" ;;
+steps)
+    has_steps() { python3 -c 'import sys, tomllib; sys.exit("confirm" not in tomllib.load(open(sys.argv[1], "rb")).get("steps", {}))' $config; }
+    enroll && has_steps || bug "a new host cannot patch itself"
+    rm $config; enroll --no-steps && enroll && ! has_steps || bug "a host was given steps unasked"
+    enroll --steps && enroll --steps --trust-peers && has_steps && libvirt_has trust_peers || bug "a host that is set up gets no steps" ;;
 follower)
     stand_in decant '[ "$1" = host ] || exec real-decant "$@"; echo "$DECANT_CONTROLLER" >~/asked'
     DECANT_CONTROLLER=127.0.0.1:7400,127.0.0.2:7400 enroll || setup_failed "enroll failed"
