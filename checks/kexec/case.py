@@ -20,12 +20,15 @@ def readme_commands(heading: str) -> list[str]:
     return section.split("```sh\n")[1].split("```")[0].splitlines()
 
 
-def enrolled(work: Path, guests: dict[str, list[str]]) -> Fleet:
-    """Hosts that ran these guests before decant came, set up by the README's first commands."""
+def enrolled(work: Path, guests: dict[str, list[str]], is_fresh: bool = False) -> Fleet:
+    """Hosts that ran these guests before decant came, set up by the README's first commands.
+
+    `enroll` takes one host at a time, so unless they must be fresh they get the package side by side first.
+    """
     fleet = Fleet(work, " ".join(guests))
     side_by_side(lambda host: [fleet.start_guest(host, guest) for guest in guests[host]], guests)
     install, enroll, *_ = readme_commands("Draining a libvirt host")
-    fleet.on("ctl", install)
+    side_by_side(lambda name: fleet.on(name, f"cd /srv/vms; {install}"), ["ctl", *([] if is_fresh else guests)])
     fleet.on("ctl", re.sub(" a b$", " " + " ".join(guests), enroll))
     count = sum(map(len, guests.values()))
     until("the guests to be listed", lambda: len(ask(fleet, "vm list")) == count)
@@ -34,7 +37,9 @@ def enrolled(work: Path, guests: dict[str, list[str]]) -> Fleet:
 
 
 def ask(fleet: Fleet, command: str) -> Any:
-    return json.loads(fleet.on("ctl", f"decant {command} --json"))
+    """Exit code 4 says that the controller has not answered in time, as on a busy machine, and to ask again."""
+    again = f'until decant {command} --json >answer 2>error; do [ $? = 4 ] || {{ cat error; exit 1; }}; sleep 5; done'
+    return json.loads(fleet.on("ctl", f"timeout 30m sh -c '{again}'; cat answer"))
 
 
 def members(fleet: Fleet) -> dict[str, Any]:
@@ -63,7 +68,7 @@ def break_next_kernel(fleet: Fleet, host: str, fault: str) -> None:
 def readme(work: Path) -> None:
     """The README's commands patch three hosts by kexec, with their guests running."""
     guests = {"a": ["web", "db"], "b": ["mail"], "c": ["dns"]}
-    fleet = enrolled(work, guests)
+    fleet = enrolled(work, guests, is_fresh=True)
     assert f"4 VMs on 3 hosts are not on {NEW}" in fleet.operator(f"decant host list --not-on {NEW}")
     for command in readme_commands("Patching a fleet"):
         printed = fleet.operator(re.sub(r"\d\.\d+\.\d+\+deb13-amd64", NEW, command))

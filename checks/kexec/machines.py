@@ -14,11 +14,12 @@ OLD, NEW = ((IMAGE / f"{age}-kernel").read_text().strip() for age in ("old", "ne
 # The last byte of each machine's addresses, as the image has them.
 BYTES = {"ctl": "01", "a": "10", "b": "11", "c": "12"}
 MACHINE = "-accel tcg -cpu max,la57=off -M q35 -m 1536 -nodefaults -display none -device i6300esb"
+TICKS_FOR_ALL_PAGES = 65
 PATIENCE_S = 1800
 STARTED = time.monotonic()
 
 DOMAIN = """<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory><features><acpi/></features>
-<os><type arch='x86_64' machine='q35'>hvm</type><kernel>/srv/vms/guest</kernel><cmdline>8</cmdline></os>
+<os><type arch='x86_64' machine='q35'>hvm</type><kernel>/srv/vms/guest</kernel><cmdline>2</cmdline></os>
 <devices><serial type='pty'><log file='/srv/vms/{name}.log' append='on'/></serial></devices></domain>"""
 
 
@@ -48,6 +49,8 @@ class Fleet:
         self.shared.chmod(0o777)
         flags = "-m32 -O1 -ffreestanding -fno-pic -fno-stack-protector -nostdlib -static"
         flags += " -Wl,-N,-Ttext=0x100000,--build-id=none,--no-warn-rwx-segments"
+        # An emulated guest of an emulated host would otherwise take all of that host's processor.
+        flags += " -DPAGES_AT_ONCE=2"
         guest = ROOT / "checks/findings/libvirt/lib/guest.c"
         subprocess.run(["gcc", *flags.split(), "-o", self.shared / "guest", guest], check=True)
         for command in ("link set lo up", "link add fleet up type bridge", "address add 192.0.2.254/24 dev fleet"):
@@ -116,7 +119,7 @@ class Fleet:
     def check_alive(self, guest: str) -> None:
         """The guest runs, has never started afresh, and has found its memory right."""
         before = len(self.ticks(guest))
-        until(f"{guest} to tick", lambda: len(self.ticks(guest)) > before + 4)
+        until(f"{guest} to tick", lambda: len(self.ticks(guest)) > before + TICKS_FOR_ALL_PAGES)
         ticks = self.ticks(guest)
         assert ticks.count(ticks[0]) == 1, f"{guest} has started afresh"
 
