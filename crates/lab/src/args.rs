@@ -415,7 +415,7 @@ pub enum Bench {
         #[command(flatten)]
         testbed: Testbed,
     },
-    /// Drain real KVM domains, and compare the time with the model of `night --zone`
+    /// Drain real KVM domains, or roll out over their hosts, and compare the time with the model of `night`
     Model {
         #[command(flatten)]
         sample: night::calibration::Sample,

@@ -90,10 +90,22 @@ impl Rig {
         options: Options,
         edit: impl FnOnce(&mut toml::Table),
     ) -> Result<Self> {
+        Self::start_sized(hosts, 131_072, gbit, options, edit)
+    }
+
+    /// The same, with this much memory for each host's VMs.
+    pub fn start_sized(
+        hosts: usize,
+        capacity_mib: u64,
+        gbit: f64,
+        options: Options,
+        edit: impl FnOnce(&mut toml::Table),
+    ) -> Result<Self> {
         let mut fleet = String::from("drain = []\n");
         for name in &HOSTS[..hosts] {
-            fleet +=
-                &format!("[[host]]\nname = '{name}'\ncapacity_mib = 131072\nlink_gbit = {gbit}\n");
+            fleet += &format!(
+                "[[host]]\nname = '{name}'\ncapacity_mib = {capacity_mib}\nlink_gbit = {gbit}\n"
+            );
         }
         Self::start_fleet(Fleet::parse(&fleet, Path::new(""))?, options, edit)
     }

@@ -31,7 +31,7 @@ pub use phases::{Phases, Quantiles};
 pub use predict::predict;
 pub use report::Report;
 pub use scenario::Settings;
-use scenario::{Fault, HOUR_MS, MINUTE_MS, Scenario};
+use scenario::{Fault, HOUR_MS, MINUTE_MS, Scenario, TICK_MS};
 pub use spare::SpareMinutes;
 
 /// Where links drop out, each does about this often,
@@ -40,10 +40,6 @@ const BLIP_EVERY_MS: f64 = 2.0 * HOUR_MS;
 const LONGEST_BLIP_MS: u64 = 20_000;
 /// After this much silence, the engine gives a precopy up.
 const PRECOPY_PATIENCE_MS: u64 = 10_000;
-/// The controller answers news this much later. A real one is faster.
-const TICK_MS: u64 = 1000;
-/// The same in a zone. It is what a real controller of 4,000 hosts is held to, at the 99th percentile.
-const ZONE_TICK_MS: u64 = 2000;
 /// From the leader's death until the next one gives orders. A real one is held to this too.
 const TAKEOVER_MS: u64 = 10_000;
 /// The leader dies once the number of moves under way has reached no new high for this long.
@@ -89,8 +85,11 @@ struct Night {
 
 /// Simulates a rollout over a fleet that is drawn at random.
 pub fn simulate(settings: &Settings) -> Result<Report, Invalid> {
-    let (seed, mut random) = (settings.seed, generator([settings.seed]));
-    let scenario = Scenario::draw(settings, &mut random)?;
+    let mut random = generator([settings.seed]);
+    play(Scenario::draw(settings, &mut random)?, random, settings.seed)
+}
+
+fn play(scenario: Scenario, random: Generator, seed: u64) -> Result<Report, Invalid> {
     let Scenario { ref machines, costs, ref policy, .. } = scenario;
     let (mut simulator, loads) = site::stage(machines, costs);
     scenario.uplink_rate.inspect(|&rate| simulator.set_uplink_rate(rate as u64));
@@ -101,7 +100,7 @@ pub fn simulate(settings: &Settings) -> Result<Report, Invalid> {
     let floor_minutes = scenario.floor_ms.map(minutes);
     let report = Report { simulation: true, floor_minutes, ..Report::default() };
     let mut night = Night {
-        tick_ms: if scenario.is_zone { ZONE_TICK_MS } else { TICK_MS },
+        tick_ms: scenario.tick_ms,
         simulator,
         start_ms: None,
         sending_s: HashMap::new(),

@@ -17,6 +17,12 @@ use crate::workload::Invalid;
 pub const MINUTE_MS: u64 = 60_000;
 pub const HOUR_MS: f64 = 3.6e6;
 
+/// The controller of a few hosts answers news this much later.
+const PROMPT_TICK_MS: u64 = 100;
+/// The same of hundreds. A real one is faster.
+pub const TICK_MS: u64 = 1000;
+/// The same in a zone. It is what a real controller of 4,000 hosts is held to, at the 99th percentile.
+const ZONE_TICK_MS: u64 = 2000;
 /// 125 Gbit/s of a rack's uplink are for moves.
 const UPLINK_RATE: f64 = 5.0 * LINK_RATE;
 /// The operator leaves room for two of the biggest VMs, and this much more for each host. That is
@@ -92,7 +98,8 @@ pub enum Fault {
 }
 
 pub struct Scenario {
-    pub is_zone: bool,
+    /// The controller answers news this much later.
+    pub tick_ms: u64,
     pub machines: Vec<Machine>,
     pub costs: Costs,
     pub policy: Policy,
@@ -112,6 +119,24 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// A night with the default policy and a prompt controller, in which nothing fails.
+    pub fn plain(machines: Vec<Machine>, costs: Costs, patch_ms: u64) -> Self {
+        Self {
+            tick_ms: PROMPT_TICK_MS,
+            floor_ms: floor_ms(&machines, costs, patch_ms, &HashSet::new()),
+            machines,
+            costs,
+            policy: Policy::default(),
+            patch_ms,
+            uplink_rate: None,
+            never_return: HashSet::new(),
+            churn: 0.0,
+            has_blips: false,
+            kills_leader: false,
+            faults: Vec::new(),
+        }
+    }
+
     pub fn draw(settings: &Settings, random: &mut Generator) -> Result<Self, Invalid> {
         settings.check()?;
         let (hosts, spare) = (settings.hosts.unwrap_or(4000) as usize, settings.spare / 100.0);
@@ -127,21 +152,15 @@ impl Scenario {
             ratio: settings.ratio,
             disk_share: settings.disks * DISK_FILL,
         };
-        let patch_ms = settings.away.as_millis() as u64;
+        let plain = Self::plain(machines, costs, settings.away.as_millis() as u64);
         let checks = Checks { canaries: settings.canaries.into(), ..Checks::default() };
         let uniform = Self {
-            is_zone: settings.zone,
-            floor_ms: floor_ms(&machines, costs, patch_ms, &never_return),
-            machines,
-            costs,
+            tick_ms: TICK_MS,
+            floor_ms: floor_ms(&plain.machines, costs, plain.patch_ms, &never_return),
             policy: Policy { checks, ..Policy::default() },
-            patch_ms,
-            uplink_rate: None,
             never_return,
-            churn: 0.0,
             has_blips: true,
-            kills_leader: false,
-            faults: Vec::new(),
+            ..plain
         };
         Ok(if settings.zone { uniform.into_zone(random) } else { uniform })
     }
@@ -160,6 +179,7 @@ impl Scenario {
                 headroom_mib: Some(headroom_gb * MIB_PER_GB),
                 ..self.policy
             },
+            tick_ms: ZONE_TICK_MS,
             uplink_rate: Some(UPLINK_RATE),
             churn: 0.025,
             has_blips: false,
