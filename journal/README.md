@@ -82,6 +82,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Events from stored outcomes](events-from-outcomes.md).
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links; [starting moves ahead](starting-ahead.md); [sampling domains](sampling-domains.md).
 - [A drain leaves a destination that nobody hears](leaving-a-silent-destination.md).
+- [A planner for short turns](short-turns.md): the floor, chains of evictions, and a host that never returns.
+- [A canary is judged under guests](canaries-under-guests.md); [spreading a rollout, and counting processors](spreading-a-rollout.md) (SRE2); [a history of rollouts](a-history-of-rollouts.md).
 - [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host is its kernel](host-identity.md); [an order to resume counts once](a-resume-counts-once.md); [limits that spare the guest](limits-that-spare-guests.md).
