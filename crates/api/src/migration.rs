@@ -499,6 +499,9 @@ pub struct Stats {
     pub fault_latency: Option<Latency>,
     /// Destination: copies of pages dropped because a newer or final one was there.
     pub stale_pages: u64,
+    /// Destination: about how many bytes of RAM have arrived, if it would keep them for a retry.
+    #[serde(default)]
+    pub retainable_bytes: u64,
     /// Destination: deltas that did not fit the copy that it held, and whose pages went again whole.
     #[serde(default)]
     pub refused_deltas: u64,

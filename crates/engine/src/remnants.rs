@@ -85,15 +85,21 @@ impl Remnants {
         ram: Arc<Ram>,
         chunks: PageSet,
     ) {
-        let Retention { lifetime, min_bytes } = *self.retention.lock();
+        let lifetime = self.retention.lock().lifetime;
         let bytes = u64::from(chunks.len()) * PAGE_BYTES as u64;
-        if lifetime.is_zero() || bytes < min_bytes.max(1) || !ram.is_on_tmpfs() {
+        if !self.would_keep(&ram, bytes) {
             return;
         }
         tracing::info!(mib = bytes >> 20, ?lifetime, "keeping the pages that arrived, for a retry");
         let (owner, epoch) = (Owner::of(attempt, regions, &ram), attempt.epoch);
         let remnant = Remnant { owner, epoch, ram, held: chunks.into() };
         self.kept.keep(remnant.into(), lifetime, MAX_REMNANTS);
+    }
+
+    /// Whether it keeps a `ram` into which so many `bytes` have arrived.
+    pub fn would_keep(&self, ram: &Ram, bytes: u64) -> bool {
+        let Retention { lifetime, min_bytes } = *self.retention.lock();
+        !lifetime.is_zero() && bytes >= min_bytes.max(1) && ram.is_on_tmpfs()
     }
 
     /// What `attempt` may use for its `ram`. Any other remnant of that name is freed.

@@ -264,6 +264,8 @@ struct StoredStats {
     #[serde(default, with = "super")]
     fault_latency: Option<Latency>,
     stale_pages: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    retainable_bytes: u64,
     #[serde(default)]
     refused_deltas: u64,
     #[serde(default, skip_serializing_if = "is_default")]

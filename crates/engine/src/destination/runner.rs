@@ -313,7 +313,12 @@ impl Runner {
     fn update_stats(&self) {
         if let Some(arrival) = &self.arrival {
             let latency = arrival.waits.lock().latency();
-            self.this.stats(|stats| stats.fault_latency = latency);
+            let (ram, bytes) = (&arrival.stage.memory().ram, arrival.stage.first_round_bytes());
+            let is_retainable = !self.is_preallocated && self.remnants.would_keep(ram, bytes);
+            self.this.stats(|stats| {
+                stats.fault_latency = latency;
+                stats.retainable_bytes = if is_retainable { bytes } else { 0 };
+            });
         }
     }
 

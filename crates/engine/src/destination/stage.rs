@@ -99,6 +99,8 @@ pub struct Stage<M> {
     chunks: Vec<Mutex<Chunk>>,
     /// How many pages are not final.
     missing: AtomicU32,
+    /// How many pages of data the first round has brought.
+    first_copies: AtomicU32,
 }
 
 struct Chunk {
@@ -134,7 +136,7 @@ impl<M: Memory> Stage<M> {
             })
         };
         let chunks = memory.all().split(CHUNK_PAGES).map(chunk).collect();
-        Self { memory, chunks, missing: missing.into() }
+        Self { memory, chunks, missing: missing.into(), first_copies: 0.into() }
     }
 
     /// The guest's memory.
@@ -155,6 +157,11 @@ impl<M: Memory> Stage<M> {
     /// How many pages are not final.
     pub fn missing(&self) -> u32 {
         self.missing.load(Ordering::Acquire)
+    }
+
+    /// The bytes of the pages that the first round has brought.
+    pub fn first_round_bytes(&self) -> u64 {
+        u64::from(self.first_copies.load(Ordering::Relaxed)) * PAGE_BYTES as u64
     }
 
     /// Stores a frame. Deltas need the session's `hasher`.
@@ -290,6 +297,9 @@ impl<M: Memory> Stage<M> {
         written.inspect_err(|_| chunk.is_smudged = true)?;
         chunk.versions = versions;
         for &Claim { span, .. } in &claims {
+            if (round, run.fill) == (Round::FIRST, Fill::Data) {
+                self.first_copies.fetch_add(span.len(), Ordering::Relaxed);
+            }
             if round == Round::FINAL {
                 self.memory.set_final(span);
                 self.missing.fetch_sub(span.len(), Ordering::Release);

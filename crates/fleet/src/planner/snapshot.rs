@@ -304,6 +304,8 @@ pub struct FailedMoves {
     pub until_ms: u64,
     /// The retry is near and may well work, so the wait does not make a drain `blocked`.
     pub is_transient: bool,
+    /// The host has kept much of the VM's RAM, so the retry should go there if it can.
+    pub is_resumable: bool,
 }
 
 impl FailedMoves {

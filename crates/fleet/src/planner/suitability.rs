@@ -156,13 +156,20 @@ impl<'a> CapacityTable<'a> {
         }
         for failed in self.snapshot.failed_moves(vm).iter().filter(|_| !subject.is_requested) {
             let applies = failed.destination.as_ref().is_none_or(|name| name == host.name);
-            if applies && failed.until_ms > self.snapshot.now_ms {
+            let is_resumable = failed.is_resumable && self.is_open(failed.destination.as_deref());
+            if (applies || is_resumable) && failed.until_ms > self.snapshot.now_ms {
                 return Err(Unsuitable::BackingOff(&failed.reason));
-            } else if applies && strictness == Strictness::KnownGood {
+            } else if applies != is_resumable && strictness == Strictness::KnownGood {
                 return Err(Unsuitable::NotKnownGood);
             }
         }
         Ok(())
+    }
+
+    fn is_open(&self, name: Option<&str>) -> bool {
+        let host =
+            name.and_then(|name| self.snapshot.find(name)).map(|it| &self.snapshot.hosts[it]);
+        host.is_some_and(Host::is_open)
     }
 
     /// Checks what all hosts of a class have in common.

@@ -243,6 +243,7 @@ fn a_failed_move_goes_elsewhere_or_waits() {
         failures: 2,
         until_ms,
         is_transient: false,
+        is_resumable: false,
     };
     let mut capacity = HostCapacity::new(&[(9, &[4]), (99, &[]), (4, &[])]);
     capacity.failed_moves = vec![failed(1000)];
@@ -251,6 +252,26 @@ fn a_failed_move_goes_elsewhere_or_waits() {
     assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>b"]);
     capacity.failed_moves = vec![failed(1001)];
     assert!(reason(&capacity.plan(&[])).contains("it crashed"));
+}
+
+#[test]
+fn a_retry_goes_back_to_the_host_that_kept_its_pages_while_that_is_open() {
+    let failed = |until_ms| FailedMoves {
+        destination: Some("c".into()),
+        reason: "its agent restarted".into(),
+        failures: 1,
+        until_ms,
+        is_transient: true,
+        is_resumable: true,
+    };
+    let mut capacity = HostCapacity::new(&[(9, &[4]), (99, &[]), (4, &[])]);
+    capacity.failed_moves = vec![failed(1001)];
+    assert!(capacity.plan(&[]).starts.is_empty());
+    capacity.failed_moves = vec![failed(1000)];
+    assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>c"]);
+    capacity.failed_moves = vec![failed(1001)];
+    capacity.machines[2].service = Service::Draining;
+    assert_eq!(routes(&capacity.plan(&[]).starts), ["a0>b"]);
 }
 
 proptest! {

@@ -12,6 +12,9 @@ const SHORT_BACKOFF_MS: u64 = 500;
 /// The first backoff after a failure that is likely to recur.
 const LONG_BACKOFF_MS: u64 = 60_000;
 const MAX_DOUBLINGS: u32 = 5;
+/// A retry goes back to a host that has kept this much of the VM's RAM. For less, the chance that
+/// the same fault costs another timeout outweighs the time saved.
+const MIN_RESUMED_BYTES: u64 = 8 << 30;
 
 #[derive(Debug, Default)]
 pub(in crate::state) struct Backoff {
@@ -51,12 +54,16 @@ impl Backoff {
         let failed_moves = self.by_vm.entry(ended.vm.clone()).or_default();
         let earlier = failed_moves.iter().position(|failed| failed.destination == destination);
         let earlier = earlier.map_or(0, |index| failed_moves.remove(index).failures);
+        let is_transient = earlier == 0 && wait_ms == SHORT_BACKOFF_MS;
+        // Only the latest attempt's destination is worth going back to.
+        failed_moves.iter_mut().for_each(|failed| failed.is_resumable = false);
         failed_moves.push(FailedMoves {
             destination,
             reason: failure.message.clone(),
             failures: earlier + 1,
             until_ms: now_ms + (wait_ms << earlier.min(MAX_DOUBLINGS)),
-            is_transient: earlier == 0 && wait_ms == SHORT_BACKOFF_MS,
+            is_transient,
+            is_resumable: is_transient && ended.stats.retainable_bytes >= MIN_RESUMED_BYTES,
         });
     }
 

@@ -106,6 +106,7 @@ impl MoveRecord {
                 fault_latency,
                 stale_pages,
                 refused_deltas,
+                retainable_bytes,
                 ..
             } = destination.stats;
             merged.stats = Stats {
@@ -114,6 +115,7 @@ impl MoveRecord {
                 fault_latency,
                 stale_pages,
                 refused_deltas,
+                retainable_bytes,
                 ..merged.stats
             };
             // A source that gives up stops counting, though its held copy goes on serving pages.
