@@ -83,6 +83,15 @@ One more showed in the port: any state of libvirt's that the way back did not li
 **What it excuses,** each in one named flag of `world.rs`: the instants of A13, SO9, and a second death after the guard has stood in for a frozen agent. That last is of the guard or libvirtd, and can cost a suspend or the autostart: 4 seeds in 3 million.
 The thawed agent writes its whole stale record, and a libvirtd that has restarted no longer believes in the link.
 
+It also spares a destination that has no start blocker, as one that 4f8810de prepared, a `virsh start` after its last look.
+
+**Two seeds still fail,** of the 6 million from 2,000,000 on. Neither is excused or fixed, so about one run in three of a million fresh seeds fails.
+
+| seed | what | a way out, untried |
+| --- | --- | --- |
+| 5541235 | On a destination with no start blocker, a tenant starts the domain between `ReadJob` and `NoteNeverFinished`. That entry then outweighs the later QEMU, and the disks' copies go. It needs an upgrade in mid-move and a lost Finish. | Raise the blocker when an agent takes over such an arrival. A start just after the entry is lost in the same way. |
+| 6650210 | The stream is sent and the source's libvirtd dies. A tenant resumes the guest and suspends it. QEMU's log shows `cont`, `stop`, which is taken for decant's own, so the way back resumes it. It is a case of A13. | Mark the log before each `stop` of decant's. |
+
 **What it does not cover.** Pages, the disks' copies, leases, the source's power, and the ledger, which has [its own model](ledger.md#the-model). Each call is one step, though `Check`, `Settle` and `SaveDevices` make several.
 That hid one loss, which the regression cases found instead: [an activation that failed unnoticed](bug-re9-waiting-call-aborts-qemu.md).
 
