@@ -67,13 +67,14 @@ pub(crate) enum Step {
 
     /// Notes that an operator has started the domain on the files that it had left.
     Reclaim,
-    /// Removes the definition of a domain that has left, unless someone has written it since.
-    Undefine,
-    /// Turns off the autostart of one that is to stay.
-    KeepDefinition,
     /// Sets aside only the guest's state.
     LeaveToCaller,
     SetAsideDisks,
+    /// Removes the definition of a domain that has left, unless someone has written it since. The
+    /// blocker is down meanwhile, so the disks go first.
+    Undefine,
+    /// Turns off the autostart of one that is to stay.
+    KeepDefinition,
     SaveDefinition,
     /// Removes the saved definition, and sets the guest's state aside.
     ClearOut,
@@ -108,10 +109,10 @@ impl Step {
             KeepFleeting,
             WithdrawFleeting,
             Reclaim,
-            Undefine,
-            KeepDefinition,
             LeaveToCaller,
             SetAsideDisks,
+            Undefine,
+            KeepDefinition,
             SaveDefinition,
             ClearOut,
             PutBack,

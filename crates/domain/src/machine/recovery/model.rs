@@ -340,6 +340,19 @@ impl Host {
                 });
             } else {
                 add(&|host| host.recover(choice));
+                // libvirt undefines only while the blocker is down. Just a disk's new name guards that moment.
+                if !(self.case.has_state || self.case.is_awkward)
+                    && next(self.last_step, self.ledger(), self.seen()) == Some(Step::Undefine)
+                    && self.is_mounted
+                    && !self
+                        .ledger()
+                        .departure
+                        .iter()
+                        .flat_map(|leaving| &leaving.disks)
+                        .any(|disk| disk.is_missing)
+                {
+                    add(&|host| (host.is_blocked[0], host.last_step) = (false, None));
+                }
                 add(&|host| host.hear(choice || !(host.has_crossed || host.is_moves_definition)));
             }
             for ledger in self.ledgers.iter().filter(|_| self.power_cuts < 2) {
