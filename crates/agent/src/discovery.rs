@@ -15,14 +15,15 @@ pub struct Baseline {
     entries: BTreeMap<String, Entry>,
     /// The domains that a move has in hand.
     pub moving: Vec<String>,
+    /// The domains that this scan leaves to the next full one, as they were last found.
+    pub passed_over: Vec<Found>,
 }
 
 /// The domains on which the last scan was not the last word.
 pub struct Unsettled(BTreeSet<String>);
 
 impl Unsettled {
-    /// Adds the domains that have `changed`, and says whether a scan would now learn anything. It passes
-    /// over a moving domain, and costs libvirtd a dozen calls for each of the others.
+    /// Adds the domains that have `changed`, and says whether a scan would now learn anything.
     pub fn needs_scan(&mut self, changed: BTreeSet<String>, moving: &[String]) -> bool {
         self.0.extend(changed.into_iter().chain(moving.iter().cloned()));
         self.0.iter().any(|name| !moving.contains(name))
@@ -37,7 +38,23 @@ impl Baseline {
             entry.kind == Kind::Libvirt && (is_migrating || host.mover(name).is_some())
         };
         let moving = entries.iter().filter(is_moving).map(|(name, _)| name.clone()).collect();
-        Self { entries, moving }
+        Self { entries, moving, passed_over: Vec::new() }
+    }
+
+    /// Passes over the domains that were `found` fit to move, and of which nothing has been heard since.
+    /// A look at one costs libvirtd a dozen calls.
+    pub fn pass_over(&mut self, mut found: Vec<Found>, unsettled: &Unsettled) {
+        found.retain(|Found { name, activity, settings, .. }| {
+            (*activity == Activity::Running && settings.engine.is_some())
+                && self.entries.get(name).is_some_and(|it| it.state == CopyState::Running)
+                && !(unsettled.0.contains(name) || self.is_moving(name))
+        });
+        self.passed_over = found;
+    }
+
+    /// Whether the scan does not look at that domain.
+    pub fn skips(&self, name: &str) -> bool {
+        self.is_moving(name) || self.passed_over.iter().any(|it| it.name == name)
     }
 
     pub fn is_moving(&self, name: &str) -> bool {
@@ -52,15 +69,16 @@ impl Baseline {
                 && !self.is_moving(name)
                 && !now.is_moving(name)
         };
+        let is_seen = |name: &str| is_settled(name) && !self.skips(name);
         for (name, entry) in &self.entries {
             let is_gone = entry.kind == Kind::Libvirt && found.iter().all(|it| it.name != *name);
-            if is_gone && is_settled(name) && !entry.has_failed() {
+            if is_gone && is_seen(name) && !entry.has_failed() {
                 host.discard(name);
             }
         }
         let names = self.entries.keys().chain(now.entries.keys());
         let mut outcome = Ok(Unsettled(names.filter(|name| !is_settled(name)).cloned().collect()));
-        for domain in found.iter().filter(|it| is_settled(&it.name)) {
+        for domain in found.iter().filter(|it| is_seen(&it.name)) {
             if let Err(error) = record(host, domain) {
                 outcome = Err(format!("cannot list the domain `{}`: {error}", domain.name));
             }

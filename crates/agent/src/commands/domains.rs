@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDomain};
 use decant_api::{Migration, Problem, ProblemKind, VmSpec};
-use decant_domain::{Arrival, Chooser, Libvirt, Mover, Survey, definition, suspended};
+use decant_domain::{Arrival, Chooser, Found, Libvirt, Mover, Survey, definition, suspended};
 use decant_engine::{Guest, Move};
 use decant_vmm::Kind;
 
@@ -22,6 +22,9 @@ use crate::moving::{from_engine, internal};
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval while libvirtd is away. The end of a move is noticed within it too.
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What a scan has found, and on which domains that was not the last word.
+type Scan = (Vec<Found>, Unsettled);
 
 /// Who has chosen this host for an arriving domain.
 #[derive(Clone, Copy)]
@@ -39,11 +42,14 @@ impl Agent {
     pub fn keep_surveying(this: &Weak<Self>) {
         let (mut survey, mut trouble) = (None, None);
         let mut grants = crate::grant::Sweeper::default();
+        let (mut last, mut next_full) = (None, None);
         while let Some(agent) = this.upgrade() {
             let Some(libvirt) = &agent.config.vmm.libvirt else { return };
             let began_us = agent.gate.watermark().clock_us;
-            let outcome = agent.survey(libvirt, &mut survey);
-            if outcome.is_ok() {
+            let is_full = last.is_none();
+            next_full.take_if(|_| is_full);
+            let outcome = agent.survey(libvirt, &mut survey, last.take());
+            if outcome.is_ok() && is_full {
                 *agent.scanned_us.lock() = Some(began_us);
             }
             agent.host.lock().set_knows_domains(outcome.is_ok());
@@ -68,8 +74,10 @@ impl Agent {
                     .for_each(|cause| tracing::warn!(cause, "this host cannot be drained"));
             }
             match (&mut survey, outcome) {
-                (Some(survey), Ok(unsettled)) if !survey.owes_facts() => {
-                    Self::await_change(this, survey, unsettled);
+                (Some(survey), Ok((found, mut unsettled))) if !survey.owes_facts() => {
+                    let until = *next_full.get_or_insert_with(|| Instant::now() + IDLE_INTERVAL);
+                    let is_partial = Self::await_change(this, survey, &mut unsettled, until);
+                    last = is_partial.then_some((found, unsettled));
                 }
                 (Some(survey), _) => drop(survey.wait(BUSY_INTERVAL)),
                 (None, _) => std::thread::sleep(BUSY_INTERVAL),
@@ -77,32 +85,47 @@ impl Agent {
         }
     }
 
-    /// Returns when the next scan is due.
-    fn await_change(this: &Weak<Self>, survey: &mut Survey, mut unsettled: Unsettled) {
-        let began = Instant::now();
-        while began.elapsed() < IDLE_INTERVAL
+    /// Returns when the next scan is due, and says whether that is only for the `unsettled` domains.
+    fn await_change(
+        this: &Weak<Self>,
+        survey: &mut Survey,
+        unsettled: &mut Unsettled,
+        until: Instant,
+    ) -> bool {
+        while Instant::now() < until
             && let Ok(changed) = survey.wait(BUSY_INTERVAL)
             && let Some(agent) = this.upgrade()
         {
             let moving = Baseline::take(&agent.host.lock()).moving;
             if unsettled.needs_scan(changed, &moving) {
-                return;
+                return true;
             }
         }
+        false
     }
 
-    fn survey(&self, libvirt: &Libvirt, kept: &mut Option<Survey>) -> Result<Unsettled, String> {
+    /// With the `last` scan, it looks only at what may have changed since.
+    fn survey(
+        &self,
+        libvirt: &Libvirt,
+        kept: &mut Option<Survey>,
+        last: Option<Scan>,
+    ) -> Result<Scan, String> {
         let is_new = kept.is_none();
         let survey = kept.take().map_or_else(|| Survey::open(libvirt), Ok);
         let mut survey = survey.map_err(|error| error.to_string())?;
         if is_new {
             self.stop_former_moves(libvirt)?;
         }
-        let baseline = Baseline::take(&self.fresh_host());
+        let mut baseline = Baseline::take(&self.fresh_host());
+        if let Some((found, unsettled)) = last {
+            baseline.pass_over(found, &unsettled);
+        }
         // A move may begin meanwhile.
         let is_moving_now = |name: &str| Baseline::take(&self.host.lock()).is_moving(name);
         survey.clear_up(|name| baseline.is_moving(name) || is_moving_now(name));
-        let found = survey.scan(|name| baseline.is_moving(name)).map_err(|it| it.to_string())?;
+        let mut found = survey.scan(|name| baseline.skips(name)).map_err(|it| it.to_string())?;
+        found.extend_from_slice(&baseline.passed_over);
         let facts = survey.facts(&found, &baseline.moving);
         *self.facts.lock() = facts;
         *kept = Some(survey);
@@ -110,7 +133,8 @@ impl Agent {
         if is_new {
             self.prime(libvirt);
         }
-        baseline.reconcile(&mut self.fresh_host(), &found)
+        let unsettled = baseline.reconcile(&mut self.fresh_host(), &found)?;
+        Ok((found, unsettled))
     }
 
     /// A guest that libvirt is still sending for release 0.1 must not be listed as running.
