@@ -91,7 +91,7 @@ fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
     let Found { name, memory_mib, settings, activity, .. } = found;
     let spec =
         settings.clone().into_spec(name, *memory_mib).with_huge_pages(found.demands.has_huge_pages);
-    let spec = spec.with_pause(*activity == Activity::Paused);
+    let spec = spec.with_pause(*activity == Activity::Paused).with_veto(found.veto.as_ref());
     let state = match activity {
         Activity::Starting => CopyState::Booting,
         Activity::Incoming => CopyState::Incoming,

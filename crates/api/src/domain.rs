@@ -16,10 +16,13 @@ const PAUSED: &str = "paused";
 /// The key in the [`VmSpec::settings`] of a domain whose RAM comes from the pool of huge pages.
 const HUGE_PAGES: &str = "huge_pages";
 
-/// Follows a cloud's name in [`DomainSettings::why`]. Controllers read it, so it must not change.
+/// The key in the [`VmSpec::settings`] of a domain that cannot move, for its [`Veto`].
+const VETO: &str = "veto";
+
+/// Follows a cloud's name in [`DomainSettings::why`]. Release 0.3.0 has only that for a [`Veto`].
 const RUNS_IT: &str = " runs it and would lose track of it";
 
-/// Ends a [`DomainSettings::why`] that may pass by itself. Controllers read it too.
+/// Ends a [`DomainSettings::why`] that may pass by itself, likewise.
 const MAY_PASS: &str = "; that may pass";
 
 /// How long libvirt may take to start an arriving QEMU, which may first allocate all its RAM.
@@ -47,6 +50,29 @@ pub struct DomainSettings {
     pub engine: Option<MigrationEngine>,
     /// Why that is not decant's engine.
     pub why: Option<String>,
+}
+
+/// What kind of thing keeps a domain from moving. Programs decide on this, and people read its `why`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Veto {
+    /// This cloud runs it, and alone may order its moves.
+    Cloud(String),
+    /// It may pass by itself, as a backup does.
+    ForNow,
+    /// Someone must mend it.
+    Lasting,
+}
+
+impl Veto {
+    /// What release 0.3.0 means by those words.
+    fn of_release_0_3(why: &str) -> Self {
+        match why.split_once(RUNS_IT) {
+            Some((cloud, _)) => Self::Cloud(cloud.into()),
+            None if why.ends_with(MAY_PASS) => Self::ForNow,
+            None => Self::Lasting,
+        }
+    }
 }
 
 impl DomainSettings {
@@ -112,15 +138,26 @@ impl VmSpec {
         self.settings.get("uuid").filter(|_| self.vmm == LIBVIRT)?.as_str()
     }
 
-    /// The cloud that runs it, and that alone may order its moves.
-    pub fn cloud(&self) -> Option<&str> {
+    /// What keeps it from moving, if anything does.
+    pub fn veto(&self) -> Option<Veto> {
         let why = self.settings["why"].as_str().filter(|_| self.engine().is_none())?;
-        Some(why.split_once(RUNS_IT)?.0)
+        Some(match self.settings.get(VETO) {
+            Some(veto) => Veto::deserialize(veto).unwrap_or(Veto::Lasting),
+            None => Veto::of_release_0_3(why),
+        })
     }
 
-    /// Whether what keeps it from moving may pass by itself, as a backup does.
+    /// The same domain, marked with its veto if it has one.
+    pub fn with_veto(mut self, veto: Option<&Veto>) -> Self {
+        if let Some(veto) = veto {
+            self.settings[VETO] = serde_json::to_value(veto).expect("it is plain data");
+        }
+        self
+    }
+
+    /// Whether what keeps it from moving may pass by itself.
     pub fn may_move_soon(&self) -> bool {
-        self.settings["why"].as_str().is_some_and(|why| why.ends_with(MAY_PASS))
+        self.veto() == Some(Veto::ForNow)
     }
 
     /// What would move it, if anything can.
@@ -142,5 +179,22 @@ impl VmSpec {
     /// Why decant's engine would not move it, fit for a terminal.
     pub fn why_not_decant(&self) -> Option<String> {
         Some(self.domain()?.why?.chars().filter(|it| !it.is_control()).take(1000).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reasons_words_count_only_if_its_agent_names_no_veto() {
+        let cloud = (DomainSettings::why_of_cloud("oVirt"), Veto::Cloud("oVirt".into()));
+        for (why, meant) in [cloud, (DomainSettings::why_for_now("a backup"), Veto::ForNow)] {
+            let settings = DomainSettings { uuid: "1".into(), engine: None, why: Some(why) };
+            let spec = settings.into_spec("vm", 1);
+            assert_eq!(spec.veto().as_ref(), Some(&meant));
+            assert_eq!(spec.clone().with_veto(Some(&meant)).veto(), Some(meant));
+            assert_eq!(spec.with_veto(Some(&Veto::Lasting)).veto(), Some(Veto::Lasting));
+        }
     }
 }

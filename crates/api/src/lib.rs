@@ -26,7 +26,7 @@ mod verdict;
 mod vm;
 
 pub use bandwidth::Bandwidth;
-pub use domain::{DomainSettings, LIBVIRT, MigrationEngine, prepare_timeout};
+pub use domain::{DomainSettings, LIBVIRT, MigrationEngine, Veto, prepare_timeout};
 pub use migration::{
     BrownoutMiss, Channels, Failure, FailureKind, Latency, Round, StallCause, VmOutcome, Warning,
     WarningKind,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use decant_api::{DomainSettings, MigrationEngine};
+use decant_api::{DomainSettings, MigrationEngine, Veto};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
 };
@@ -16,6 +16,7 @@ use crate::inventory::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
 use crate::storage::files::owners::{KeptOwners, OwnersBeforePrepare};
 use crate::traits::{Demands, FactFinder, HostFacts};
+use crate::veto::Vetoed;
 use crate::workarounds::{definition_probe, interrupts, stuck_prepare};
 use crate::{Libvirt, STATUS_DIR, find_qemu, read_status, veto};
 use decant_vmm::Process;
@@ -49,6 +50,8 @@ pub struct Found {
     pub memory_mib: u64,
     /// The domain's UUID, and how it would be moved.
     pub settings: DomainSettings,
+    /// What keeps it from moving, if anything does.
+    pub veto: Option<Veto>,
     /// What the domain is doing.
     pub activity: Activity,
     /// The cloud that runs the domain.
@@ -234,9 +237,7 @@ impl Survey {
             if activity != Activity::Starting && matches!(find_qemu(domain), Ok(None)) {
                 return Ok(None);
             }
-            return self
-                .unreadable(domain, name, activity, DomainSettings::why_for_now(BUSY))
-                .map(Some);
+            return self.unreadable(domain, name, activity, Vetoed::for_now(BUSY)).map(Some);
         };
         // A move that the proxy leaves to libvirt may have no step here that follows its pause.
         if self.libvirt.proxy_socket.is_some()
@@ -261,13 +262,17 @@ impl Survey {
                     Err(error) => error.to_string(),
                 };
                 let why = format!("{why}; mend that, or move it with `virsh migrate`");
-                return self.unreadable(domain, name, activity, why).map(Some);
+                return self.unreadable(domain, name, activity, Vetoed::lasting(why)).map(Some);
             }
         };
-        let (engine, why) = match cloud.filter(|_| !self.is_for_callers) {
-            Some(cloud) => (None, Some(DomainSettings::why_of_cloud(cloud))),
-            None if self.libvirt.proxy_socket.is_some() => (None, Some(PROXIED.into())),
+        let chosen = match cloud.filter(|_| !self.is_for_callers) {
+            Some(cloud) => Err(Vetoed::of_cloud(cloud)),
+            None if self.libvirt.proxy_socket.is_some() => Err(Vetoed::lasting(PROXIED)),
             None => self.choose_engine(domain, xml, &activity),
+        };
+        let (engine, why, veto) = match chosen {
+            Ok((engine, why)) => (Some(engine), why, None),
+            Err(Vetoed { veto, why }) => (None, Some(why), Some(veto)),
         };
         let why = why.map(|why| why.chars().take(MAX_REASON_CHARS).collect());
         let settings = DomainSettings { uuid: domain.uuid.to_string(), engine, why };
@@ -275,6 +280,7 @@ impl Survey {
             name,
             memory_mib,
             settings,
+            veto,
             activity,
             cloud,
             demands,
@@ -288,7 +294,7 @@ impl Survey {
         domain: &Domain,
         name: String,
         activity: Activity,
-        why: String,
+        Vetoed { veto, why }: Vetoed,
     ) -> Result<Found, Error> {
         Ok(Found {
             name,
@@ -298,6 +304,7 @@ impl Survey {
                 engine: None,
                 why: Some(why),
             },
+            veto: Some(veto),
             activity,
             cloud: None,
             demands: Demands::default(),
@@ -311,52 +318,47 @@ impl Survey {
         domain: &Domain,
         xml: String,
         activity: &Activity,
-    ) -> (Option<MigrationEngine>, Option<String>) {
-        let for_now = |cause: &str| (None, Some(DomainSettings::why_for_now(cause)));
-        match veto::of_domain(&mut self.connection, domain, &xml) {
-            Ok(None) => {}
-            Ok(why) => return (None, why),
-            Err(cause) => return for_now(&format!("it cannot be inspected just now: {cause}")),
-        }
+    ) -> Result<(MigrationEngine, Option<String>), Vetoed> {
+        let unseen = |cause: &dyn std::fmt::Display| {
+            Vetoed::for_now(&format!("it cannot be inspected just now: {cause}"))
+        };
+        let vetoed = veto::of_domain(&mut self.connection, domain, &xml);
+        vetoed.map_err(|cause| unseen(&cause))?.map_or(Ok(()), Err)?;
         // Neither engine could move it safely.
         let plan = self.libvirt.plan_disks(&mut self.connection, domain);
-        let mut for_labels =
-            |plan| self.libvirt.check_leaving_labels(&mut self.connection, domain, &plan);
-        match plan.map(|plan| plan.refusal.clone().or_else(|| for_labels(plan).err())) {
-            Ok(None) => {}
-            Ok(why) => return (None, why),
-            Err(cause) => return for_now(&format!("its disks cannot be found: {cause}")),
-        }
-        match self.judge(domain, xml.clone(), activity) {
-            Ok(None) => (Some(MigrationEngine::Decant), None),
+        let plan =
+            plan.map_err(|cause| Vetoed::for_now(&format!("its disks cannot be found: {cause}")))?;
+        plan.refusal.clone().map_or(Ok(()), Err).map_err(Vetoed::lasting)?;
+        let labels = self.libvirt.check_leaving_labels(&mut self.connection, domain, &plan);
+        labels.map_err(Vetoed::lasting)?;
+
+        let why = match self.judge(domain, xml.clone(), activity).map_err(|it| unseen(&it))? {
+            None => return Ok((MigrationEngine::Decant, None)),
             // Begin would hang too, and hold the domain's job against every other caller.
-            Ok(Some(why)) if why == HANGS => for_now(HANGS),
-            Ok(Some(why)) => {
-                match self.libvirt.stream_refusal(&mut self.connection, domain, &xml) {
-                    None => match self.ask_libvirt(domain, xml, activity) {
-                        None => (Some(MigrationEngine::Libvirt), Some(why)),
-                        refusal => (None, refusal),
-                    },
-                    Some(cause) if cause.starts_with(&why) => (None, Some(cause)),
-                    Some(cause) => (None, Some(format!("{why}, and {cause}"))),
-                }
-            }
-            Err(cause) => for_now(&format!("it cannot be inspected just now: {cause}")),
+            Some(why) if why == HANGS => return Err(Vetoed::for_now(HANGS)),
+            Some(why) => why,
+        };
+        match self.libvirt.stream_refusal(&mut self.connection, domain, &xml) {
+            None => self
+                .ask_libvirt(domain, xml, activity)
+                .map_or(Ok((MigrationEngine::Libvirt, Some(why))), Err),
+            Some(cause) if cause.starts_with(&why) => Err(Vetoed::lasting(cause)),
+            Some(cause) => Err(Vetoed::lasting(format!("{why}, and {cause}"))),
         }
     }
 
     /// Why libvirt would not migrate a domain, as for a host device. A Begin that opens no job tells.
-    fn ask_libvirt(&mut self, domain: &Domain, xml: String, activity: &Activity) -> Option<String> {
+    fn ask_libvirt(&mut self, domain: &Domain, xml: String, activity: &Activity) -> Option<Vetoed> {
         let last = self.answers.get(&domain.uuid).filter(|last| last.xml == xml);
         let is_current = |it: &Answer| it.refusal.is_none() || it.at.elapsed() < VERDICT_LIFETIME;
         // Begin would wait for another job.
         let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
         let can_move = matches!(activity, Activity::Running | Activity::Paused);
         if last.is_some_and(is_current) || !can_move || !is_idle() {
-            return last?.refusal.clone();
+            return last?.refusal.clone().map(Vetoed::lasting);
         }
         if has_hung_image(&mut self.connection, domain) {
-            return Some(DomainSettings::why_for_now(HANGS));
+            return Some(Vetoed::for_now(HANGS));
         }
         let begun = self.libvirt.connect().and_then(|mut connection| {
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;
@@ -366,11 +368,11 @@ impl Survey {
         let refusal = match begun {
             Ok(_) => self.libvirt.refusal_of_files(&mut self.connection, domain, &xml),
             Err(error @ Error::Refused { .. }) => Some(format!("it cannot be migrated; {error}")),
-            Err(_) => return last?.refusal.clone(),
+            Err(_) => return last?.refusal.clone().map(Vetoed::lasting),
         };
         let answer = Answer { xml, refusal: refusal.clone(), at: Instant::now() };
         self.answers.insert(domain.uuid, answer);
-        refusal
+        refusal.map(Vetoed::lasting)
     }
 
     /// What keeps the engine from moving a domain, if that can be told.

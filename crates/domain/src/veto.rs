@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use decant_api::{DomainSettings, MigrationEngine};
+use decant_api::{DomainSettings, MigrationEngine, Veto};
 use decant_libvirt::files::Role;
 use decant_libvirt::vetting::Verdict;
 use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
@@ -11,27 +11,49 @@ use crate::guest_state::tpm_failure;
 use crate::workarounds::interrupts;
 use crate::{Libvirt, check_no_mapped_file, read_status};
 
+/// A veto, with its reason for people.
+#[derive(Debug, thiserror::Error)]
+#[error("{why}")]
+pub struct Vetoed {
+    pub veto: Veto,
+    pub why: String,
+}
+
+impl Vetoed {
+    pub fn for_now(cause: &str) -> Self {
+        Self { veto: Veto::ForNow, why: DomainSettings::why_for_now(cause) }
+    }
+
+    pub fn of_cloud(cloud: &str) -> Self {
+        Self { veto: Veto::Cloud(cloud.into()), why: DomainSettings::why_of_cloud(cloud) }
+    }
+
+    pub fn lasting(why: impl Into<String>) -> Self {
+        Self { veto: Veto::Lasting, why: why.into() }
+    }
+}
+
 /// Why neither the engine nor libvirt's own migration may move the domain, if so.
 pub fn of_domain(
     connection: &mut Connection,
     domain: &Domain,
     xml: &str,
-) -> Result<Option<String>, Error> {
+) -> Result<Option<Vetoed>, Error> {
     // What may pass comes first, since it keeps a domain from being shut down for what does not.
     if let Some(reason) = why_busy(connection, domain)? {
-        return Ok(Some(DomainSettings::why_for_now(reason)));
+        return Ok(Some(Vetoed::for_now(reason)));
     }
     if let Some(reason) = interrupts::why_not(domain, xml) {
-        return Ok(Some(reason));
+        return Ok(Some(Vetoed::lasting(reason)));
     }
     let xml = DomainXml::parse(xml)?;
     if let Some(reason) = check_harmless(&xml).err().or_else(|| tpm_failure::why_not(domain, &xml))
     {
-        return Ok(Some(reason));
+        return Ok(Some(Vetoed::lasting(reason)));
     }
     const SNAPSHOTS: &str = "libvirt migrates no domain that has snapshots; \
                              see `virsh snapshot-delete --metadata`";
-    Ok((connection.count_snapshots(domain)? > 0).then(|| SNAPSHOTS.into()))
+    Ok((connection.count_snapshots(domain)? > 0).then(|| Vetoed::lasting(SNAPSHOTS)))
 }
 
 /// Refuses a domain whose arrival would destroy files on any destination.

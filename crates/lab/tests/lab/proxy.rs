@@ -132,7 +132,8 @@ impl Move<'_> {
         self.rig.retry("the agent to see Nova's mark", || {
             let log = self.rig.testbed.log.read();
             let vms = &log.reports.get(self.from).context("its agent is silent")?.vms;
-            ensure!(vms.iter().any(|it| it.spec.cloud().is_some()), "it has {vms:?}");
+            let is_clouds = |veto| matches!(veto, Some(decant_api::Veto::Cloud(_)));
+            ensure!(vms.iter().any(|it| is_clouds(it.spec.veto())), "it has {vms:?}");
             Ok(())
         })
     }

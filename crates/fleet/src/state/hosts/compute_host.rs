@@ -1,9 +1,9 @@
 //! What Nova has said of one compute host.
 
-use decant_api::VmSpec;
 use decant_api::agent::why_suspended;
 use decant_api::controller::{Blocker, ComputeService, ComputeStatus};
 use decant_api::rules::VmRules;
+use decant_api::{Veto, VmSpec};
 
 use crate::planner::{Mobility, NovaHost};
 
@@ -114,7 +114,7 @@ impl NovaServer {
 
 /// Whether only Nova may order a VM's moves.
 pub fn is_novas(spec: &VmSpec) -> bool {
-    spec.cloud() == Some("OpenStack")
+    matches!(spec.veto(), Some(Veto::Cloud(cloud)) if cloud == "OpenStack")
 }
 
 /// The failures of one kind of call, since the last that worked.
