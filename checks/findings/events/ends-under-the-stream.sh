@@ -16,6 +16,7 @@ bitmaps() {
     v a qemu-monitor-command web '{"execute": "query-named-block-nodes", "arguments": {"flat": true}}' | python3 -c 'import json, sys
 print(*sorted("{name}:{count}".format(**it) + ":broken" * it.get("inconsistent", 0) for node in json.load(sys.stdin)["return"] for it in node.get("dirty-bitmaps", [])))'
 }
+# shellcheck disable=SC2317 # It is called by name.
 are_sound() { [ "$(bitmaps)" = "monday:196608 tuesday:131072" ]; }
 v a checkpoint-create-as web monday >/dev/null && v a 'destroy --graceful web; start web' >/dev/null || fail "the checkpoint"
 write 1M; v a checkpoint-create-as web tuesday >/dev/null || fail "the second checkpoint"
