@@ -52,7 +52,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use decant_libvirt::vetting::{Policy, Verdict};
-use decant_libvirt::{Connection, Domain, DomainXml};
+use decant_libvirt::{Connection, Domain, DomainXml, Status};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -420,14 +420,10 @@ fn default_socket() -> PathBuf {
     if modular.exists() { modular.into() } else { "/run/libvirt/libvirt-sock".into() }
 }
 
-/// Whether an incoming migration has yet to be sent its Finish, in which libvirt defines the domain.
-pub fn awaits_finish(domain: &Domain) -> bool {
-    read_status(domain).is_ok_and(|it| it.contains(" async='migration in' phase='prepare'"))
-}
-
 /// What libvirtd has saved of a running domain, for its own restart.
-fn read_status(domain: &Domain) -> io::Result<String> {
-    fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))
+fn read_status(domain: &Domain) -> io::Result<Status> {
+    let text = fs::read_to_string(Path::new(STATUS_DIR).join(format!("{}.xml", domain.name)))?;
+    Status::parse(&text).map_err(io::Error::other)
 }
 
 /// Replaces the file by `rename(2)`, since QEMUs may be using the old one.

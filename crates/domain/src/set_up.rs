@@ -24,7 +24,6 @@ use crate::offer::HANGS;
 use crate::plan::examination::{Examined, Examiner};
 use crate::plan::{Definition, Purpose, Wishes};
 use crate::storage::error::DiskError;
-use crate::survey::has_long_job;
 use crate::{LIBRARIES, Libvirt, check_no_mapped_file, find_qemu, read_status, veto};
 
 const ACTION: &str = "begin its migration";
@@ -96,9 +95,9 @@ impl<'a> Request<'a> {
     /// Fails if a Begin would wait, and hold up every other call on the domain meanwhile.
     pub(crate) fn find_idle_qemu(&self, connection: &mut Connection) -> Result<Process, Error> {
         // Beside another migration, Begin fails at once, and says so.
-        let would_wait =
-            |status: String| has_long_job(&status) && !status.contains(" async='migration out'");
-        if read_status(self.domain).is_ok_and(would_wait) {
+        if read_status(self.domain)
+            .is_ok_and(|status| status.job.is_some() && !status.is_outgoing())
+        {
             return Err(failed("libvirt has another job on it; see `virsh domjobinfo`"));
         } else if has_hung_image(connection, self.domain) {
             return Err(failed(DiskError::from(HANGS.to_owned())));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::{DomainSettings, MigrationEngine, Veto};
 use decant_libvirt::{
-    Connection, Domain, DomainXml, Error, PauseReason, State, Uuid, XmlView, flags,
+    Connection, Domain, DomainXml, Error, LongJob, PauseReason, State, Uuid, XmlView, flags,
 };
 
 use crate::carrier::confinement::Confinement;
@@ -195,7 +195,11 @@ impl Survey {
                 }
                 Activity::Starting
             }
-            State::Paused(PauseReason::Migration) if is_incoming(domain) => Activity::Incoming,
+            State::Paused(PauseReason::Migration)
+                if read_status(domain).is_ok_and(|status| status.is_incoming()) =>
+            {
+                Activity::Incoming
+            }
             State::Paused(PauseReason::Migration) => {
                 Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
             }
@@ -215,7 +219,8 @@ impl Survey {
             }
         };
         if self.libvirt.proxy_socket.is_some()
-            && crate::awaits_finish(domain)
+            && read_status(domain)
+                .is_ok_and(|status| status.job == Some(LongJob::Incoming { awaits_finish: true }))
             && let Err(error) =
                 crate::workarounds::tpm_placeholder::protect_incoming(&mut self.connection, domain)
         {
@@ -352,7 +357,7 @@ impl Survey {
         let last = self.answers.get(&domain.uuid).filter(|last| last.xml == xml);
         let is_current = |it: &Answer| it.refusal.is_none() || it.at.elapsed() < VERDICT_LIFETIME;
         // Begin would wait for another job.
-        let is_idle = || read_status(domain).is_ok_and(|status| !has_long_job(&status));
+        let is_idle = || read_status(domain).is_ok_and(|status| status.job.is_none());
         let can_move = matches!(activity, Activity::Running | Activity::Paused);
         if last.is_some_and(is_current) || !can_move || !is_idle() {
             return last?.refusal.clone().map(Vetoed::lasting);
@@ -477,14 +482,4 @@ impl Libvirt {
         }
         Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
     }
-}
-
-/// Whether the status shows a migration, a save, a backup or the like.
-pub(crate) fn has_long_job(status: &str) -> bool {
-    status.contains(" async='") && !status.contains(" async='none'")
-}
-
-/// Neither its state nor its job's statistics say which way a domain is migrating.
-pub(crate) fn is_incoming(domain: &Domain) -> bool {
-    read_status(domain).is_ok_and(|status| status.contains(" async='migration in' "))
 }

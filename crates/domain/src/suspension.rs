@@ -7,7 +7,7 @@
 use std::fs;
 
 use decant_api::proxy::{FORCED_BY_CALLER, forced_marker};
-use decant_libvirt::{Connection, Domain, DomainXml, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, PauseReason};
 use serde_json::json;
 
 use crate::guest_events::log::Log;
@@ -38,12 +38,7 @@ pub(crate) fn end(domain: &Domain) {
 
 /// Whether the guest is suspended under a migration's job, or is in that migration's own pause.
 pub(crate) fn is_paused_under_job(domain: &Domain) -> bool {
-    read_status(domain).is_ok_and(|status| is_paused_for(&status, "migration"))
-}
-
-/// Reads libvirtd's status file, which is there while libvirtd is not.
-pub(crate) fn is_paused_for(status: &str, reason: &str) -> bool {
-    status.contains(&format!("<domstatus state='paused' reason='{reason}'"))
+    read_status(domain).is_ok_and(|status| status.paused_for == Some(PauseReason::Migration))
 }
 
 /// Whether a suspend in this move only forces it through.

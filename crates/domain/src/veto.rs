@@ -63,7 +63,7 @@ fn check_harmless(xml: &DomainXml<'_>) -> Result<(), String> {
 
 /// What shows that a backup or the like is under way, and keeps libvirt from migrating the domain.
 fn why_busy(connection: &mut Connection, domain: &Domain) -> Result<Option<&'static str>, Error> {
-    if read_status(domain).is_ok_and(|status| status.contains("<blockjobs active='yes'")) {
+    if read_status(domain).is_ok_and(|status| status.has_block_job) {
         return Ok(Some("libvirt migrates no domain that has a block job; see `virsh blockjob`"));
     }
     Ok((connection.count_disk_only_snapshots(domain)? > 0).then_some(

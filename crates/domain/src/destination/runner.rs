@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::Error::{Disconnected, Unreachable};
-use decant_libvirt::{Connection, flags, perform_cookie, with_definition};
+use decant_libvirt::{Connection, Status, flags, perform_cookie, with_definition};
 use decant_vmm::Error;
 use decant_vmm::storage::Storage;
 use parking_lot::MutexGuard;
@@ -24,7 +24,6 @@ use crate::machine::{Ending, Entry, Evidence, Fault};
 use crate::record::{Record, Side};
 use crate::recovery::are_starts_blocked;
 use crate::storage::images::activation;
-use crate::survey::{has_long_job, is_incoming};
 use crate::workarounds::{interrupts, tpm_placeholder};
 use crate::{DomainQemu, read_status, start_blocker};
 
@@ -132,17 +131,19 @@ impl Arrival {
         let ending = self.ending();
         // One reading decides: a libvirtd that is starting drops the job, and then ends the QEMU.
         let status = read_status(domain).ok();
-        let shows = |words: &str| status.as_ref().is_some_and(|status| status.contains(words));
-        let own_pid = format!(" pid='{}'", identity.split(' ').next().unwrap_or_default());
+        let own_pid = identity.split(' ').next().and_then(|pid| pid.parse().ok());
+        let status = status.as_ref();
         Evidence {
-            is_incoming: shows(" async='migration in' "),
-            is_being_taken: status.as_deref().is_some_and(has_long_job),
+            is_incoming: status.is_some_and(Status::is_incoming),
+            is_being_taken: status.is_some_and(|status| status.job.is_some()),
             events,
             has_all_events: self.has_all_events.load(Relaxed),
-            has_seal: status.as_deref().map(seal::is_in),
+            has_seal: status.map(seal::is_in),
             ending,
             // libvirt removes the status file only once a domain is no longer active.
-            is_restarted: match self.copy.is_alive() || shows(&own_pid) {
+            is_restarted: match self.copy.is_alive()
+                || status.is_some_and(|status| status.pid == own_pid)
+            {
                 true => Some(false),
                 false => {
                     self.copy.ask("be found", Connection::is_active).ok().filter(|&is_active| {
@@ -229,7 +230,11 @@ impl Runner<'_> {
             }
             Call::GetState => return Ok(Answer::State(self.connection()?.state(domain)?)),
             Call::Look => return Ok(Answer::Evidence(arrival.look())),
-            Call::ReadJob => return Ok(Answer::IsIncoming(is_incoming(domain))),
+            Call::ReadJob => {
+                return Ok(Answer::IsIncoming(
+                    read_status(domain).is_ok_and(|status| status.is_incoming()),
+                ));
+            }
             Call::FollowEvents if copy.was_resumed().is_some() => {}
             Call::FollowEvents => {
                 arrival.has_all_events.store(false, Relaxed);

@@ -4,7 +4,7 @@
 //! cookie. Any resume uses that up. Only sanlock reads it, so under the other managers it can be any word.
 //! It is in libvirtd's status file, and so outlives libvirtd too.
 
-use decant_libvirt::{Error, with_lock_state};
+use decant_libvirt::{Error, Status, with_lock_state};
 
 use crate::Libvirt;
 
@@ -29,6 +29,6 @@ pub(super) fn apply<T>(
 }
 
 /// Whether libvirtd's status file has the seal. A resume that is under way does not show yet.
-pub(super) fn is_in(status: &str) -> bool {
-    status.contains(&format!("<lockstate>{WORD}</lockstate>"))
+pub(super) fn is_in(status: &Status) -> bool {
+    status.lock_state.as_deref() == Some(WORD)
 }

@@ -84,12 +84,10 @@ impl AtPowerOff {
         Ok(Self::of_status(&status))
     }
 
-    /// From libvirtd's status file, which ends with the domain's XML.
-    fn of_status(status: &str) -> Self {
-        let (own, xml) = status.split_once("<domain ").unwrap_or((status, ""));
-        if own.contains("<fakereboot/>") {
+    fn of_status(status: &decant_libvirt::Status) -> Self {
+        if status.has_pending_reboot {
             Self::FinishReboot
-        } else if xml.contains("<on_poweroff>restart<") {
+        } else if status.restarts_at_power_off {
             Self::Restart
         } else {
             Self::End
@@ -193,8 +191,9 @@ mod tests {
             ("running", PLAIN, true, GiveWay(Reason::Abort)),
             ("paused", REBOOTING, true, GiveWay(Reason::Abort)),
         ] {
+            let status = decant_libvirt::Status::parse(status).unwrap();
             let (run_state, at_power_off) =
-                (RunState::of_status(qemu), AtPowerOff::of_status(status));
+                (RunState::of_status(qemu), AtPowerOff::of_status(&status));
             let seen = Seen { run_state, at_power_off, is_aborted };
             assert_eq!(decide(seen), verdict, "{qemu}, {seen:?}");
         }

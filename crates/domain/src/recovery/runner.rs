@@ -57,10 +57,8 @@ impl Runner<'_> {
             domain.name.clone_from(&own.name);
             seen.is_active = connection.is_active(domain)?;
             seen.is_running = seen.is_active && connection.state(domain)? == State::Running;
-            seen.is_held = read_status(domain).is_ok_and(|status| {
-                status.contains("<domstatus state='paused'")
-                    || status.contains(" async='migration out'")
-            });
+            seen.is_held = read_status(domain)
+                .is_ok_and(|status| status.paused_for.is_some() || status.is_outgoing());
         }
         // The files of that name are a namesake's, if there is one.
         if seen.is_known || all.iter().all(|other| other.name != domain.name) {

@@ -447,7 +447,3 @@ impl DiskMirror for Departure {
         self.mirror.clear(&self.copy)
     }
 }
-
-fn is_migrating_out(status: &str) -> bool {
-    status.contains(" async='migration out'")
-}

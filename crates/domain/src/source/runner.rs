@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use decant_libvirt::{Connection, flags};
+use decant_libvirt::{Connection, PauseReason, flags};
 use decant_vmm::qemu::Monitor;
 use decant_vmm::{Error, Invitation, Sent};
 use parking_lot::MutexGuard;
@@ -22,7 +22,6 @@ use crate::storage::images::activation;
 use crate::storage::images::bitmap_storage::{spares, store_again};
 use crate::storage::images::unlocked::has_reloaded_bitmaps;
 use crate::storage::network::{samples, snapshots};
-use crate::suspension::is_paused_for;
 use crate::workarounds::interrupts;
 use crate::{End, leases, read_status, resume_blocker, start_blocker, suspension};
 
@@ -217,11 +216,12 @@ impl<'a> Runner<'a> {
             Question::IsPausedUnderJob => suspension::is_paused_under_job(domain),
             Question::IsPausedAsLeft => match read_status(domain) {
                 Err(_) if !copy.is_alive() => true,
-                status => {
-                    let (status, as_before) = (status?, copy.stays_paused().then_some("user"));
-                    let mut reasons = ["migration", "api error"].into_iter().chain(as_before);
-                    reasons.any(|reason| is_paused_for(&status, reason))
-                }
+                status => match status?.paused_for {
+                    Some(PauseReason::User) => copy.stays_paused(),
+                    reason => {
+                        matches!(reason, Some(PauseReason::Migration | PauseReason::ApiError))
+                    }
+                },
             },
             Question::HasLoggedSuspend => suspension::is_logged(domain),
             Question::IsForced => suspension::is_forced(domain),

@@ -7,7 +7,7 @@ use decant_vmm::{Error, Invitation, Sent, StreamFigures};
 use parking_lot::Mutex;
 use serde_json::json;
 
-use super::{Departure, is_migrating_out};
+use super::Departure;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu;
@@ -152,9 +152,7 @@ impl Abort {
         if now > self.deadline {
             return Err(Error::failed("resume", "libvirt has yet to abort its migration"));
         }
-        if now < self.due
-            || !read_status(&copy.domain).is_ok_and(|status| is_migrating_out(&status))
-        {
+        if now < self.due || !read_status(&copy.domain).is_ok_and(|status| status.is_outgoing()) {
             std::thread::sleep(POLL_INTERVAL);
             return Ok(());
         }

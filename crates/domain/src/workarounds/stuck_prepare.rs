@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView, flags};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, Status, XmlView, flags};
 
 use crate::workarounds::tpm_placeholder;
 use crate::{DiskOwner, STATUS_DIR, read_status};
@@ -46,23 +46,15 @@ pub fn remove(connection: &mut Connection, domain: &Domain) -> Result<bool, Erro
 }
 
 /// A Prepare that is under way has the same status, but has begun since libvirtd did.
-fn is_phantom(status: &str, driver_start: SystemTime) -> bool {
-    let attribute = |element: &str, name: &str| {
-        let tag = status.split_once(element)?.1.split('>').next()?;
-        tag.split_once(&format!("{name}='"))?.1.split('\'').next()
-    };
-    let began = attribute("<job ", "asyncStarted").and_then(|ms| ms.parse().ok());
+fn is_phantom(status: &Status, driver_start: SystemTime) -> bool {
     // Once the clock has been set back, every Prepare looks older than libvirtd.
     let is_old = |ms| {
         SystemTime::UNIX_EPOCH + Duration::from_millis(ms) < driver_start
             && driver_start.elapsed().is_ok()
     };
-    attribute("<domstatus", "pid") == Some("0")
-        && match attribute("<job ", "async") {
-            Some("migration in") => began.is_some_and(is_old),
-            // An agent has died between its two calls.
-            job => job.is_none_or(|it| it == "none"),
-        }
+    // With no job, an agent has died between its two calls.
+    status.pid == Some(0)
+        && (status.job.is_none() || status.is_incoming() && status.job_began_ms.is_some_and(is_old))
 }
 
 #[cfg(test)]
@@ -76,7 +68,10 @@ mod tests {
                 "<domstatus state='paused' reason='starting up' pid='{pid}'>
                  <job type='none' async='{job}' phase='prepare' asyncStarted='{began}'/>"
             );
-            is_phantom(&status, SystemTime::UNIX_EPOCH + Duration::from_secs(5))
+            is_phantom(
+                &Status::parse(&status).unwrap(),
+                SystemTime::UNIX_EPOCH + Duration::from_secs(5),
+            )
         };
         assert!(is(0, "migration in", 4000));
         assert!(is(0, "none", 4000) && !is(70, "none", 4000));
@@ -89,7 +84,7 @@ mod tests {
     fn nothing_is_removed_once_the_clock_was_set_back() {
         const OLD: &str = "<domstatus pid='0'><job async='migration in' asyncStarted='1'/>";
         let (now, hour) = (SystemTime::now(), Duration::from_secs(3600));
-        assert!(is_phantom(OLD, now - hour));
-        assert!(!is_phantom(OLD, now + hour));
+        assert!(is_phantom(&Status::parse(OLD).unwrap(), now - hour));
+        assert!(!is_phantom(&Status::parse(OLD).unwrap(), now + hour));
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
-use decant_libvirt::{Connection, Domain, Error, Uuid};
+use decant_libvirt::{Connection, Domain, Error, PauseReason, Status, Uuid};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -163,7 +163,7 @@ fn remove_leftover(
     made: ProofSnapshot,
 ) -> Result<(), DiskError> {
     // An earlier agent may have handed the guest over, and the destination has yet to look.
-    let is_held = |status: String| status.contains("<domstatus state='paused' reason='migrat");
+    let is_held = |status: Status| status.paused_for == Some(PauseReason::Migration);
     let is_in_use = IN_USE.lock().get(&made.name).copied();
     if is_in_use.unwrap_or_else(|| FIRST_SWEEP.elapsed() < GRACE)
         || read_status(domain).is_ok_and(is_held)
