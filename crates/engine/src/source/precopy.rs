@@ -60,7 +60,7 @@ const SENT_PER_SMALL_WRITE: u64 = 50;
 const COMPARISON_COST_PAGES: u32 = 384;
 
 /// Sparse chunks are worth their scans once they have one in this many of the missing pages.
-const MISSING_PER_SPARSE: u64 = 8;
+const MISSING_PER_SPARSE: u64 = 16;
 
 /// At ten bytes each, so many fit in a small frame.
 const MAX_ALLOCATE_SPANS: usize = 100_000;
@@ -428,7 +428,9 @@ impl Precopy<'_> {
                     && dirty > queued.max(FIRST_GAP)
                     && self.may_go_on(Duration::ZERO) =>
             {
-                put_off_sparse(&mut chunks, missing);
+                // Beside the scans that go over to pages, sparse ones make the guest's faults start again.
+                let goes_over = self.policy.tracking.is_finishing() && !suspects.chunks.is_empty();
+                put_off_sparse(&mut chunks, if goes_over { u64::MAX } else { missing });
                 self.outbox.plan_next(coldest_first(chunks, &unsent_holes));
                 // Send chunks that are rewritten whole last of all, after the second round's other
                 // pages.

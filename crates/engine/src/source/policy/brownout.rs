@@ -10,8 +10,8 @@
 //! | is over it, and the guest writes faster than the link | until the waste is a half |
 //! | is over it, and the guest is slower than the link | for as long as the forecast falls, or until a round gains little with half the goal met |
 //!
-//! Tracking may also slow the guest, which then seems to converge well. Precopy ends at once if such a
-//! guest's brownout would meet the goal, or if its rounds cost it more work than they spare it.
+//! Tracking may also slow the guest, which then seems to converge well. Precopy also ends once such a
+//! guest's rounds cost it more work than they spare it.
 
 use std::time::Duration;
 
@@ -43,12 +43,9 @@ const POOR_ROUND: f64 = 0.8;
 /// After such a round, a brownout of up to this share of the goal will do.
 const FLOOR_ALLOWANCE: f64 = 0.5;
 
-/// A guest that tracking slows is paused once its brownout is forecast at this share of the goal.
-const SLOWED_ALLOWANCE: f64 = 0.8;
-
-/// A second of sending in postcopy counts as this many of lost work. The guest may stand still for it, and
-/// depends on two hosts.
-const BROWNOUT_WEIGHT: u32 = 2;
+/// A second of sending in postcopy counts as this many of lost work. Faults slow the sending, and the
+/// guest stays slow until it has its huge mappings back (journal/cost-of-precopy.md).
+const BROWNOUT_WEIGHT: u32 = 6;
 
 /// Precopy goes on after its best moment until the guest has lost at least this much more.
 const MIN_LOSS: Duration = Duration::from_millis(100);
@@ -61,7 +58,6 @@ const MAX_ROUNDS: u8 = 64;
 pub enum Reason {
     Converged,
     GoalMet,
-    Slowed,
     Costly,
     Wasteful,
     Forced,
@@ -74,7 +70,6 @@ impl Reason {
         match self {
             Self::Converged => "it converged",
             Self::GoalMet => "the forecast brownout met the goal",
-            Self::Slowed => "tracking slowed the guest, and the forecast brownout met the goal",
             Self::Costly => "further rounds cost the guest more work than they spared it",
             Self::Wasteful => "the guest rewrote too much of what was sent",
             Self::Forced => "postcopy was forced",
@@ -86,7 +81,7 @@ impl Reason {
     /// The cause to report if the brownout then misses its goal. `None` if the forecast met it.
     pub fn miss(self) -> Option<BrownoutMiss> {
         match self {
-            Self::Converged | Self::GoalMet | Self::Slowed | Self::Wasteful => None,
+            Self::Converged | Self::GoalMet | Self::Wasteful => None,
             Self::Forced => Some(BrownoutMiss::Forced),
             Self::Outrun | Self::Costly => Some(BrownoutMiss::DirtyRate),
             Self::NoProgress => Some(BrownoutMiss::NoProgress),
@@ -217,12 +212,11 @@ impl Brownout {
         slowdown: &Slowdown,
         stats: &PrecopyStats,
     ) -> Option<Reason> {
-        if !slowdown.is_felt() || stats.cold_left || stats.yielded {
+        // While chunks are compared, the rate of sending says little of postcopy's.
+        let is_comparing = stats.comparison > BRIEF;
+        if !slowdown.is_felt() || stats.cold_left || stats.yielded || is_comparing {
             self.cheapest = None;
             return None;
-        }
-        if self.goal.is_some_and(|goal| now.brownout <= goal.mul_f64(SLOWED_ALLOWANCE)) {
-            return Some(Reason::Slowed);
         }
         let cost = |(lost, rest): (Duration, Duration)| lost + BROWNOUT_WEIGHT * rest;
         let present = (slowdown.lost, now.rest);
@@ -230,7 +224,7 @@ impl Brownout {
         let (lost, rest) = *self.cheapest.insert(cheapest.unwrap_or(present));
         // Forecasts scatter, and a burst of writes may pass. So it takes a real loss to show that the best
         // moment is over.
-        let has_waited = slowdown.lost - lost > (rest / 2).max(MIN_LOSS);
+        let has_waited = slowdown.lost - lost > (2 * rest).max(MIN_LOSS);
         has_waited.then_some(Reason::Costly)
     }
 

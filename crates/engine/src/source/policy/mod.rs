@@ -191,7 +191,7 @@ impl Policy {
 
     /// Whether the last decision was to switch over with a brownout that is forecast to meet its goal.
     pub fn is_brief(&self) -> bool {
-        matches!(self.reason, Some(Reason::Converged | Reason::GoalMet | Reason::Slowed))
+        matches!(self.reason, Some(Reason::Converged | Reason::GoalMet))
     }
 
     /// Whether the guest's writes take so much of the link that it needs all of it to converge.

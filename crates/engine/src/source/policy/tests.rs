@@ -148,21 +148,20 @@ fn rounds_that_gain_little_end_once_half_the_goal_is_met() {
 }
 
 #[test]
-fn a_guest_that_tracking_slows_is_paused_as_soon_as_its_goal_allows() {
+fn a_guest_that_tracking_slows_stays_in_precopy_while_its_rounds_gain_much() {
     let with = |in_kernel| run(Model { writes: |_| 0.3, in_kernel, ..HOT }, goal(100));
-    let [unslowed, slowed, always_in_kernel] = [(0.0, 0.0), (0.0, 0.5), (0.5, 0.5)].map(with);
-    assert_eq!((slowed.reason, always_in_kernel.reason), (Reason::Slowed, unslowed.reason));
-    assert!(slowed.rest <= 0.1 && slowed.precopy < unslowed.precopy, "{slowed:?} {unslowed:?}");
+    let [unslowed, slowed] = [(0.0, 0.0), (0.0, 0.8)].map(with);
+    assert_eq!((slowed.reason, slowed.precopy), (unslowed.reason, unslowed.precopy));
 }
 
 #[test]
-fn rounds_that_cost_the_guest_more_than_they_spare_it_end_though_they_would_converge() {
+fn rounds_end_once_they_cost_the_guest_more_than_they_spare_it() {
+    let writes = |now| if now < 8.0 { 1.15 } else { 0.3 };
     let with =
-        |in_kernel| run(Model { writes: |_| 0.85, sampled: 0.85, in_kernel, ..HOT }, goal(100));
-    let [unslowed, slowed] = [(0.0, 0.0), (0.0, 0.6)].map(with);
-    assert_eq!(slowed.reason, Reason::Costly);
-    let lost = |outcome: &Outcome| 0.6 * (outcome.precopy - HOT.cold) + outcome.rest;
-    assert!(lost(&slowed) < 0.8 * lost(&unslowed), "{slowed:?} {unslowed:?}");
+        |in_kernel| run(Model { hot: 2.0, writes, sampled: 0.85, in_kernel, ..HOT }, goal(100));
+    let [unslowed, slowed, always_in_kernel] = [(0.0, 0.0), (0.0, 0.8), (0.8, 0.8)].map(with);
+    assert_eq!((slowed.reason, always_in_kernel.reason), (Reason::Costly, unslowed.reason));
+    assert!(slowed.precopy < unslowed.precopy, "{slowed:?} {unslowed:?}");
 }
 
 #[test]
