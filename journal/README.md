@@ -51,6 +51,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Cold memory first](cold-first.md), and [when to switch over](switchover.md).
 - [Compared chunks](compared-chunks.md): finding dirty pages by their digests, and why anonymous RAM gains less.
 - [Cores for the pause](cores-for-the-pause.md): other moves leave half of them free.
+- [One pool of workers](worker-pool.md): idle cores, tenants, and why compression lost.
+- [What precopy costs a guest](cost-of-precopy.md): its pace through each round, and why an early switchover did not pay.
 - [Deltas](deltas.md): kept tags against asking the destination, and a sabotage that proved nothing.
 - [Cheaper deltas](wide-hash.md): wide POLYVAL, prefetching, and the page path's micro-benchmarks.
 - [Beating the wire on real memory](compression.md): a codec of our own, a choice for each frame, and three bars that are missed.

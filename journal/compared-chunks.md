@@ -59,7 +59,7 @@ Each comparison cost 0.25 CPU-s a GiB on that machine, and 0.13 on a Zen 5. So i
   Now a changed sample must lie on both sides of the chunk, within a distance that shrinks as the first round goes on.
 - **Every chunk of a file, once the VMM faults much.** No sample shows reads. But KVM's faults on a file's unmapped pages count as the VMM's minor faults, so the first few MiB are tracked by page, and show it.
   This alone takes the reading guest from 1.59 s to 0.17.
-- **Nothing, unless the agent has two cores to spare.** Otherwise the time would come out of the drain.
+- **Nothing, unless the agent has two cores to spare.** Otherwise the time would come out of the drain. [That rule has gone](cost-of-precopy.md): compression has use for every core.
 - **Nothing with postcopy forced,** which has no round in which to go over to pages. **Nor with it forbidden:** one write to a chunk that is protected whole would put a comparison in the pause, beyond the forecast.
   Such guests lose what they did.
 

@@ -27,7 +27,7 @@ The link's scheduler holds other moves to 90% of the path's rate, and only for 5
 | **Other moves' workers get half of the source's cores** | 55, 58, 62 | 40, 40, 49 | 0.34, 0.29, 0.20 | 5.76, 5.50, 5.32 |
 | That, and no chunk is compared | 50 | 40 | 0.35 | 5.72 |
 
-Fewer senders also mean fewer receivers, so one limit spares both hosts. It lasts from the request to pause until the move is over, and for 250 ms at most.
+Fewer senders also mean fewer receivers, so one limit spares both hosts. It lasts from the request to pause until the move is over, and for 250 ms at most. [It now ends](worker-pool.md#eight-cores) when the guest runs.
 The second row also runs the pause's thread at nice -15, as the destination's calls do. That was not timed by itself; the thread had waited 1 to 3 ms in each of the worst handovers.
 
 The change in lost work is within the scatter. Real memory, 25 Gbit/s and decant's own VMs were not timed with and without the limit.
