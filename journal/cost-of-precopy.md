@@ -23,7 +23,7 @@ One domain of 40 GiB that rewrites 2 GB/s in 8 GiB lost 0.8 s of work to its mov
 | Hot chunks are compared even with no core to spare | 1.31; 0.75, 0.06 | 0.97; 1.42, 0.20 | 48; 26 |
 | And sparse chunks are put off and spread, and a slowed guest is switched over early | 1.27; 0.63, 0.21 | 0.94; 0.35, 1.00 | 86; 366 |
 
-The last run of real memory also had lower thresholds for its codecs.
+The last run of real memory also had lower thresholds for its codecs. 4f8810de was not timed beside these, so whether 0.77 to 0.94 is the machine or a loss is open.
 
 **Putting off sparse chunks** took the real guest from 85 to 95% of its pace to 95 to 99% in the later rounds. **Spreading** them among the others ended the dips.
 But spread through the round that goes over to pages, they took the random guest to 20% from its start. So that round now leaves them out.

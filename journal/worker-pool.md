@@ -72,11 +72,11 @@ Most of the rest is the socket's copy, AES, packets and interrupts: by our estim
 
 ## Why compression lost
 
-Three causes, the first two found by reading and shown by tests. In none of today's 17 timed drains of domains did a move need a second attempt, 4f8810de's two included, so those say nothing of the repairs.
+Three causes, the first two found by reading and shown by tests. In none of today's 20 timed drains of domains did a move need a second attempt, 4f8810de's two included, so those say nothing of the repairs.
 
 1. **The planner cancelled moves.** A source that is short of cores fills no path, so most trials gave no rate. One that met a stall, as when QEMUs start on the destination, called its path slow: we logged 2 Gbit/s of 25. Only a full path is tried again, so that stood.
    And the planner took a path with no rate for twice as fast as the best, even once it had been tried. Either made a redirect seem to pay. The engine now withdraws the rate of a slow path that it does not fill, and the planner redirects no move that reports none.
-2. **A cancelled move left its queue behind.** A path's share of the qdisc was read only by its own moves, and other paths count it as backlog. So after a cancel, up to 10 ms of a queue that was gone kept every other move at Zstandard, on eight cores, with the link mostly idle.
+2. **A cancelled move left its queue behind.** A path's share of the qdisc was read only by its own moves, and other paths count it as backlog. So after a cancel, up to 10 ms of a queue that was gone would keep every other move at Zstandard, on eight cores, with the link mostly idle.
 3. **Big domains wait for probes that cannot report.** The link and the cores stand still for 0.3 to 0.4 s, three seconds in, while the first big domain is prepared. **That is not repaired.**
 
 ## Wrong guesses
