@@ -14,6 +14,7 @@
 | **Read swtpm's log** | Taken. |
 
 **Fix** (`disks/tpm_failure.rs`). A domain is barred while that report ends the log, and its TPM's state has not been written since. The log has no times, and a TPM that starts again logs nothing, but it does write its state. So a reboot of the guest lifts the bar.
+A report that is older than the domain's QEMU does not count. At first it did, until the guest had used its TPM and the agent had scanned again, and the soak met that in one move.
 The log is often on the disk that fills, so each scan allocates room past its end.
 
 **Still open.** On a file system that copies on write, that room may not hold. If the report is lost, or the log is emptied, the moves fail in the pause as before, and the guest stays.

@@ -1,9 +1,12 @@
 #!/usr/bin/env -S SUITE=trixie+devices PYTHONPATH=checks/findings/proxy python3 -B
-"""failed-tpm.py: a guest writes to its TPM while that disk is full. Its move must be refused before Prepare, with the cause, until the guest is reset."""
+"""failed-tpm.py [restart]: a guest writes to its TPM while that disk is full. Its move must be refused before Prepare, with the cause, until the guest is reset.
+With `restart` it gets a new QEMU instead, and must be free to move before it has used its TPM."""
+
+import sys
 
 import rig
 from domain import Domain
-from plain import Pick, migrate, start_hosts
+from plain import WHOLE, Pick, migrate, start_hosts
 from rig import wait
 
 PREPARE = 303
@@ -23,6 +26,11 @@ def test():
     said = migrate(web, b)
     if "failure mode" not in said or PREPARE in calls:
         return [f"the move is not refused for its TPM: {said}"]
+    if "restart" in sys.argv:
+        a.virsh("'destroy web; start --paused web'")
+        wait(lambda: any(it["state"] == "paused" for it in a.report()["vms"]), 60, "the agent to list it")
+        said = a.virsh(f"migrate --live --p2p {WHOLE} web qemu+tcp://b/system", proxied=True, check=False)
+        return [f"after a restart: {said}"] * bool(said)
     boots = web.read_console().boots
     a.virsh("reset web")
     web.await_writes(boots + 1)

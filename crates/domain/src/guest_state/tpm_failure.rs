@@ -22,7 +22,7 @@ const REPORT_BYTES: u64 = 16 << 10;
 pub(crate) fn why_not(domain: &Domain, xml: &DomainXml<'_>) -> Option<String> {
     let state = xml.tpm_state()?;
     let log = Path::new(LOG_DIRECTORY).join(format!("{}-swtpm.log", domain.name));
-    has_failed(&log, &state).ok()?.then(|| {
+    has_failed(&log, (&state, &crate::pid_file(domain))).ok()?.then(|| {
         format!(
             "its TPM is in failure mode, as after a full disk, and no other host can load that \
              state (see {}); make room for {}, and reboot the guest, whose TPM fails until then",
@@ -32,7 +32,7 @@ pub(crate) fn why_not(domain: &Domain, xml: &DomainXml<'_>) -> Option<String> {
     })
 }
 
-fn has_failed(log: &Path, state: &Path) -> io::Result<bool> {
+fn has_failed(log: &Path, (state, pid_file): (&Path, &Path)) -> io::Result<bool> {
     // swtpm's user owns the directory.
     let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let mut log = File::from(rustix::fs::open(log, flags, rustix::fs::Mode::empty())?);
@@ -46,7 +46,10 @@ fn has_failed(log: &Path, state: &Path) -> io::Result<bool> {
         }
         return Ok(false);
     }
-    // A TPM that starts again logs nothing, but writes its state.
+    // A TPM that starts again logs nothing. It has a new QEMU, or else writes its state as the guest boots.
+    if pid_file.metadata()?.modified()? > stat.modified()? {
+        return Ok(false);
+    }
     let storage = Storage::spawn()?;
     let written = storage.cached_stat(storage.find(state)?)?.modified;
     let logged = stat.modified()?.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
