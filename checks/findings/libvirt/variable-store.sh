@@ -1,6 +1,6 @@
 #!/bin/bash
 # Under libvirt 12, a guest has its UEFI variables in a <varstore>. It must not move while another domain on b names that file, or while b has no
-# room for them. Once it does, what the file held must have been saved.
+# room for them. Once it does, what the file held must have been saved, and a must keep no copy, though that was written during the move.
 export SUITE=forky
 export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
@@ -17,6 +17,8 @@ v b undefine --keep-nvram other || fail undefine
 ! on b dd if=/dev/zero of=$directory/filler 2>/dev/null || fail "it is not full"
 migrate web b; grep -q 'has not written the UEFI variables' "$W/outcome" || bug "it has moved without its variables"
 grep -rq OfOther "$W/b/var/lib/libvirt/decant/files" || bug "what the file held is saved nowhere"
-on b rm $directory/filler $file; migrate web b
+on b rm $directory/filler $file; hold web Precopy; migrate web b &
+held web Precopy; touch "$W/a$file"; release web Precopy; wait $!
 { runs b web && on b grep -q OfWeb $file; } || bug "it does not move with its variables"
+await 15 eval "! ls $W/a$file*" || bug "its variables stay on a"
 fine "its variables have arrived, and no others are lost"

@@ -18,6 +18,7 @@ use crate::carrier::preload::RamFiles;
 use crate::carrier::sockets::Sockets;
 use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
+use crate::guest_state::state_copies;
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::recovery::notes::Entered;
@@ -92,6 +93,7 @@ impl Arrival {
                     qemu::prepare(&mut job, &offer, (stream, &sockets), timeout)
                 });
                 let (Invitation { cookie }, is_sealed) = prepared.map_err(failed)?;
+                let cookie = state_copies::with_word_on_store(domain.uuid, &cookie);
                 (Some(Invitation { cookie: flash::welcome(&cookie) }), is_sealed)
             }
             None => {

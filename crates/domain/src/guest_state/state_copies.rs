@@ -31,6 +31,9 @@ use crate::storage::files::own_files::{OwnFiles, old_name};
 /// How long before the move a stamp lies, so that no write has that time.
 const STAMP_AGE: Duration = Duration::from_secs(60);
 
+/// In the cookie of a destination whose Prepare has made its `<varstore>`. To libvirt it is a comment.
+const OWN_STORE: &str = "<!--decant:own-varstore-->";
+
 /// Where libvirt keeps a domain's variables and its TPM, unless the XML names another place.
 const STATE_DIRECTORIES: [&str; 3] = [NVRAM_DIRECTORY, VARSTORE_DIRECTORY, TPM_DIRECTORY];
 
@@ -167,11 +170,29 @@ pub(crate) fn to_be_left(
 }
 
 /// In the pause, before the commit. QEMU's stream has brought the destination a `<varstore>` by then, so
-/// under that only the stamp from the start of the move counts.
+/// under that only the stamp from the start of the move counts, or [the destination's word](stamp_own_store).
 pub(crate) fn stamp(uuid: Uuid, is_streamed: bool) {
     let files = ledger::read(uuid).unwrap_or_default().departure.unwrap_or_default().state;
     let unwritten = files.iter().filter(|file| file.kind == Kind::Flash || !is_streamed);
     unwritten.for_each(StateFile::put_stamp);
+}
+
+/// Adds to Prepare's `cookie` that this host had no file at the path of the `<varstore>`, if so. The source
+/// has one, so the two are not shared.
+pub(crate) fn with_word_on_store(uuid: Uuid, cookie: &str) -> String {
+    let made = ledger::read(uuid).unwrap_or_default().arrival.map(|arrival| arrival.state);
+    let is_new = |file: &StateFile| file.kind == Kind::Store;
+    let word = if made.iter().flatten().any(is_new) { OWN_STORE } else { "" };
+    format!("{}{word}\0", cookie.trim_end_matches('\0'))
+}
+
+/// After QEMU's stream: stamps a `<varstore>` that the guest may have written meanwhile, if Prepare's
+/// `cookie` says that the destination has its own.
+pub(crate) fn stamp_own_store(uuid: Uuid, cookie: &str) {
+    if cookie.contains(OWN_STORE) {
+        let files = ledger::read(uuid).unwrap_or_default().departure.unwrap_or_default().state;
+        files.iter().filter(|file| file.kind == Kind::Store).for_each(StateFile::put_stamp);
+    }
 }
 
 /// On a destination: the files that Prepare will make.

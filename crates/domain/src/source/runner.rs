@@ -13,6 +13,7 @@ use super::{Departure, monitor};
 use crate::carrier::qemu;
 use crate::definition::{self, Stamp};
 use crate::guest_events::stop;
+use crate::guest_state::state_copies;
 use crate::job::{self, JOB, Job};
 use crate::ledger;
 use crate::machine::source::{self as machine, Answer, Call, Entry, Facts, Goal, Next, Question};
@@ -308,6 +309,7 @@ impl Caller for Runner<'_> {
                 let mut stream = self.stream.take().expect("the machine readies it first");
                 let invitation = self.invitation.expect("a stream is sent by invitation");
                 stream.perform(departure, self.connection()?, invitation)?;
+                state_copies::stamp_own_store(domain.uuid, &invitation.cookie);
                 self.stream = Some(stream);
             }
             Call::CollectStream => {
