@@ -263,6 +263,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SS6, WD1](bug-ss6-watchdog-in-postcopy.md). A watchdog ended a guest that waited for a page.
 - [SS7](bug-ss7-variables-left-behind.md). A guest's UEFI variables stayed on its source, and copies of its keys piled up.
 - [SS10](bug-ss10-failed-tpm.md). After a full disk, each move of a TPM's domain failed in its pause.
+- [SS11](bug-ss11-shutdown-breaks-checkpoints.md). A shutdown under QEMU's stream broke the domain's checkpoints.
+- [SS13](bug-ss13-copies-of-keys-stay.md). Renamed copies of a guest's keys stayed.
 - [SS8](bug-ss8-abort-says-done.md). `virsh domjobabort` succeeded, and the guest moved.
 - [SS9](bug-ss9-hard-reboot-counted-as-lost.md). A tenant's hard reboot counted as a lost VM.
 - [DK1](bug-dk1-zero-write-aborts-qemu.md). A zero write aborted QEMU under a blocking mirror.
@@ -438,6 +440,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L44](bug-l44-slow-start-of-a-stream.md). QEMU's stream failed if libvirt took 30 s to start it.
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
+- [L47](bug-l47-slow-to-finish-its-stream.md). A stream that had been sent whole failed its move.
 - [LA1](bug-la1-libvirtd-down-in-postcopy.md). A passed-on postcopy's call fails though its guest has moved.
 - [LA2](bug-la2-never-ran-for-any-host.md). Any host hears that another's guest never ran.
 - [LT1](bug-lt1-unmounted-pool.md). A guest could start on a stale volume of a pool that was mounted late.

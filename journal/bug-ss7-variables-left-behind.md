@@ -30,6 +30,6 @@ To remove a file, a host must know that the guest has its state synced elsewhere
 | --- | --- |
 | One for each transient domain, renamed, until that domain next leaves | Its destination syncs nothing but the flash file's data. |
 | What 0.3.0 has left, and what a destination finds at the path and saves | No record tells it from the only copy of a guest that was undefined with `--keep-nvram`. `decant doctor` lists each. |
-| A `<varstore>` that the guest writes while QEMU's stream carries it | That destination writes its own before the source has a turn in the pause, so only a stamp from the start of the move counts. `decant doctor` lists it. |
+| A `<varstore>` that the guest writes while QEMU's stream carries it, if the destination had a file there, or runs 0.3.0 | That destination writes its own before the source has a turn in the pause, so only a stamp from the start of the move counts. A destination whose Prepare has made the file says so in its cookie, and the source then stamps its own again. To have the destination touch its file after the stamp would cover all cases, but it tells by that very time whether QEMU has written it. `decant doctor` lists it. |
 
 **Test.** `files/state-copies.py`. All its cases but `shared` fail on 0.3.0; that one guards against the fix. The files soak counts the copies after every move.

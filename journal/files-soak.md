@@ -86,7 +86,7 @@ Those 640 moves had 240 events, in 106 of the 110 pairs, and 315,000 confirmed w
 
 4f8810de does not know `trust_peers`, so an unchanged soak ends there at its first move by QEMU's stream.
 
-**Known issues still fail it.** A guest that stops while QEMU's stream carries it breaks its checkpoints (SS11), and the judge does not excuse that. Both restarts in the stream's pause failed for it at 8091aa28. None of the last 640 moves met it, so a fresh seed can still fail.
+**Known issues failed it then.** A guest that stopped while QEMU's stream carried it broke its checkpoints (SS11), and the judge does not excuse that. Both restarts in the stream's pause failed for it at 8091aa28. None of the last 640 moves met it, so a fresh seed can still fail.
 
 **The soak's own mistakes,** each mended after a run had failed for it:
 
@@ -108,4 +108,15 @@ Eight fresh seeds of 80 moves, at a load of about 50, with the product's code as
 | 691752, 74 | The same. | The proxy's stream, in its third. |
 | 258333, 76 | A checkpoint is broken. It looks like SS11. | |
 
-The first four are SS13 in the README. None has been traced, or has a test of its own.
+The first four were [SS13](bug-ss13-copies-of-keys-stay.md). The last, a restart at Prepare, did not come back by itself, and we take it for [SS11](bug-ss11-shutdown-breaks-checkpoints.md).
+
+## After SS11 and SS13
+
+Debug builds, at a load of 60 to 130. The soak now counts the copies of a guest's keys after `vm resolve` too.
+
+| decant | seeds | moves | what broke |
+| --- | --- | --- | --- |
+| c4a5c243 | 432911, 669539, 686146, 976626: three passed | 320 | In 432911's move 41, [a snapshot inside the check of the bitmaps](bug-so8-snapshot-before-the-resume.md) was lost. |
+| 041424e8, but for that commit's last change to the check; with the ledger and the one set-up | 8045, 29360, 30991, 35287, 763393, 861057, 922584, 952248: seven passed | 640 | In 8045's move 34, a restarted guest was [still refused for its old TPM's failure](bug-ss10-failed-tpm.md). |
+
+No write was lost, no key stayed, and no checkpoint broke. Both causes are fixed, each with a test of its own. The soak has not run since.

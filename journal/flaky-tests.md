@@ -182,3 +182,11 @@ The next leader must count that, or it could miss a lost VM; the worst that foll
 ## A reply that overtook a poll's
 
 `a_caller_that_polls_hears_of_a_cancel_before_its_call_returns` once got the call's reply first. The poll forgot the job before it replied, and that is what the cancelled call waits for. It now replies first.
+
+## Two failures in 2,667
+
+- `a_guest_that_is_resumed_by_hand_…_under_debian_testing` had met [L47](bug-l47-slow-to-finish-its-stream.md), a real bug. Each wait of the table of kills now says how the move ended.
+- `fallback-qcow2-on-lun.sh qemu9` said that the copy that lost had written the image. We feared lost data, but it was the copy that won. After the resume its agent has QEMU rewrite the directory of bitmaps ([DI7](bug-di7-cancelled-stream-spoils-checkpoints.md)),
+  and the script took its first checksum as soon as the guest ran. With that one call 3 s late it failed in the same words. It now waits until that agent lists the guest, with the loser's agent still stopped, and asserts what it did.
+
+`arrivals_do_not_book_the_same_space_…` booked two thirds of what the machine's disk had free, and so failed on a full one. It now has a fixed amount of room.

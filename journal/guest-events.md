@@ -36,7 +36,6 @@ A destination of 0.3.0 skips that note, so a guest that finishes its reboot ther
 **SS12.** The watch is a thread of the agent. While that is frozen, its job stays open, and libvirt's 30 s run. In precopy and the pause the move's guard, another process, ends the job in its place.
 There is no guard in the set-up, nor on the destination. A dead agent's job ends with it, but for the destination's in postcopy, which libvirtd keeps. It is not kept for a guest that restarts at its power-off, since that QEMU would be killed.
 
-**SS11.** QEMU's stream marks each bitmap that it sends as not to be stored ([DI7](bug-di7-cancelled-stream-spoils-checkpoints.md)), and keeps it busy, so the mark cannot be cleared until the stream has ended.
-A QEMU that exits meanwhile leaves the bitmap marked as in use. A persistent spare would be stored, but something would have to put it in the bitmap's place before the next start. That was not built either.
+**SS11** is [fixed](bug-ss11-shutdown-breaks-checkpoints.md).
 
 **Tests.** `checks/findings/events/restarts.sh` and `stays-stopped.sh` hold a move at each step. `every_event_has_its_verdict` is the table.
