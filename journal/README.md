@@ -135,6 +135,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A rebalance counts what it has done](counting-a-rebalance.md).
 - [A soak of a domain's files](files-soak.md).
 - [Finish is the handover](finish-is-the-handover.md).
+- [The ledger](ledger.md): one record for each domain, how it is written, and the model of recovery.
 - [One ledger and one machine](one-ledger-one-machine.md) for a domain's move: each side's, what their simulator found, and the pause.
 - [Forty seeds of the history's check](forty-seeds.md).
 - [The checks from outside at aff92364](record-at-aff92364.md).

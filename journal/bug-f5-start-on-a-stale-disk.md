@@ -21,6 +21,10 @@ So before its pause every source raises a *start blocker*, a directory in the pl
 libvirt can neither restore nor remove it, so every start of the definition fails. The hook looks for it too, which bars `virsh create` and `restore`.
 A tester of the fix found that such a guest's disk was then renamed at its next stop. The record now names its QEMU, and does not outlast another's start.
 
+**Still open,** as in 0.3.0. libvirt undefines a domain only while its blocker is down. If the source's agent dies between those two calls, `virsh start` works until the next agent looks.
+Only a move whose Confirm has not removed the definition gets there. A disk that has been renamed fails that start, and so does one that the guest has locked elsewhere; stale UEFI variables and TPM state do not.
+[The ledger's model](ledger.md#the-model) shows it, in `known_issue_f5_…`. Not tried: swap the directory for a file with a wrong magic number, which libvirt should refuse to restore, and can remove within the undefine.
+
 **Cost.** One sync of a directory in the pause of a move that copies disks, and one in that of QEMU's stream.
 
 **Test.** `libvirt/lost-with-local-disk.sh`, also with `power-cut unattended` and `restarted`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.

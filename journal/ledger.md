@@ -1,6 +1,6 @@
 # One ledger for a domain's moves
 
-**Problem.** What a host had to remember of a move across a power cut stood in 20 kinds of file, in two crates. A state was a file's name, so a move had several at once, and each sweep guessed at the others' by looking for theirs.
+**Problem.** What a host had to remember of a move across a power cut stood in 21 kinds of file, in two crates. A state was a file's name, so a move had several at once, and each sweep guessed at the others' by looking for theirs.
 Twelve source files renamed and seventeen synced, each in its own way. No model saw any of it. [SS7](bug-ss7-variables-left-behind.md) and SS13 were both one sweep that had removed a record which another still needed.
 
 **Now.** One file for each domain ([the format](../docs/ledger.md)), one enum of its changes, one function that writes it, and one function with no I/O that says what is left to do: `machine/recovery/`.
@@ -34,9 +34,11 @@ Syncs of records in the pause, by reading both versions:
 | UEFI variables or a TPM: destination | 2 | 1 |
 | The same, where it had a definition already | 4 | 2 |
 
-It costs two syncs before Prepare, where a destination with only shared files had none.
+It costs two syncs before Prepare, where a destination with only shared files had none, and one or two as a source concludes. Neither was timed by itself.
 
 ## What changed besides
+
+These were found by reading. None was reproduced on a host.
 
 - **A file's later name is in the ledger before it is renamed.** Before, a crash between the rename and its record lost the file: nothing put it back, and `decant doctor` advised removing it.
 - **A word is recorded, and then acted on.** Before, a thread tried for two minutes, and the other host had to say it again.
@@ -46,11 +48,15 @@ It costs two syncs before Prepare, where a destination with only shared files ha
 
 ## The model
 
-`machine/recovery/model.rs` visits every state of one host, for 16 kinds of domain. It has up to two power cuts, which may undo any unsynced entry or blocker, a file system that comes back late, and a pass that dies between a step and its entry.
+`machine/recovery/model.rs` visits every state of one host, for 16 kinds of move: 11,578 states in half a second. It has up to two power cuts, which may undo any unsynced entry or blocker, a file system that comes back late, and a pass that dies between a step and its entry.
 From each state the host must come to rest with an empty ledger. A second test takes the sync from each entry of the pause in turn, and each loss breaks a promise.
 
 It is not the simulator of [the two machines](one-ledger-one-machine.md). Its moves are a dozen lines each, in the order of their writes, and nothing holds that order to the runners' but the regression cases.
-It has no caller of the proxy, no operator who removes a blocker, and no second move of the same domain. Each step is atomic in it, though libvirt undefines only while the blocker is down.
+It has no caller of the proxy, no operator who removes a blocker, and no second move of the same domain.
+
+- At first its operator never discarded a source whose guest had not run. The second test showed that: the entry for unwritten variables seemed to need no sync.
+- libvirt undefines only while the blocker is down. With a crash at that moment, the old order let a guest start on its stale disk, so the disks are now renamed first.
+  That moment stays open, until the agent is back, for a guest's own variables and TPM, and for a disk that is not mounted or cannot be renamed. That is what is left of [F5](bug-f5-start-on-a-stale-disk.md).
 
 ## What stayed outside
 
@@ -68,3 +74,12 @@ My first version had no marker. A crash among the removals would then have left 
 
 Its tests are each state of those files, as 39a7c91, f0f1ece6 and 4f8810de wrote them, and two whole hosts of 4f8810de that lose power in the pause: `libvirt/put-back-lacks-checkpoints.sh released`, with and without `aside`.
 The plan had a directory from each row of the lab's table of kills. That was not done.
+
+## libvirtd's status file
+
+Eleven files searched it for substrings, and it ends with the domain's XML. So a tenant's `<metadata>` could pass for the seal. `decant_libvirt::Status` now parses only libvirtd's own part.
+The domain's XML is still parsed in 57 places. Nearly each has another text, or the same at another moment, so one parse cannot serve them.
+
+## Size
+
+The aim was a crate of under 23,400 lines. It was missed: the ledger added about 1,400. Of those 490 are the model, 400 the migration with its tests, and 330 came from the agent.

@@ -43,6 +43,8 @@ struct Case {
     is_awkward: bool,
     /// An entry that is written with no sync, to show that it needs one.
     unsynced: fn(&Entry) -> bool,
+    /// Whether a pass may die in any undefine of a source's, and not only where a disk's new name guards that.
+    dies_unguarded: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -325,6 +327,18 @@ impl Host {
         self.append(Entry::Word { id: id(), is_elsewhere: is_at_source != self.case.is_source });
     }
 
+    /// libvirt undefines only while the blocker is down.
+    fn may_die_in_undefine(&self) -> bool {
+        let mut disks = self.ledger().departure.iter().flat_map(|leaving| &leaving.disks);
+        let is_guarded = !(self.case.has_state || self.case.is_awkward)
+            && self.is_mounted
+            && !disks.any(|disk| disk.is_missing);
+        matches!(
+            next(self.last_step, self.ledger(), self.seen()),
+            Some(Step::Undefine | Step::ClearOut)
+        ) && (is_guarded || self.case.dies_unguarded)
+    }
+
     fn successors(&self) -> Vec<Self> {
         let mut all = Vec::new();
         let mut add = |change: &dyn Fn(&mut Self)| {
@@ -340,17 +354,7 @@ impl Host {
                 });
             } else {
                 add(&|host| host.recover(choice));
-                // libvirt undefines only while the blocker is down. Just a disk's new name guards that moment.
-                if !(self.case.has_state || self.case.is_awkward)
-                    && next(self.last_step, self.ledger(), self.seen()) == Some(Step::Undefine)
-                    && self.is_mounted
-                    && !self
-                        .ledger()
-                        .departure
-                        .iter()
-                        .flat_map(|leaving| &leaving.disks)
-                        .any(|disk| disk.is_missing)
-                {
+                if self.may_die_in_undefine() {
                     add(&|host| (host.is_blocked[0], host.last_step) = (false, None));
                 }
                 add(&|host| host.hear(choice || !(host.has_crossed || host.is_moves_definition)));
@@ -452,10 +456,13 @@ impl Host {
 }
 
 /// How many states there are, or the first that breaks a promise.
-fn explore(unsynced: fn(&Entry) -> bool) -> Result<usize, (Broken, Box<Host>)> {
+fn explore(
+    unsynced: fn(&Entry) -> bool,
+    dies_unguarded: bool,
+) -> Result<usize, (Broken, Box<Host>)> {
     let case = |bits: u8| {
         let [is_source, has_disk, has_state, is_awkward] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
-        Case { is_source, has_disk, has_state, is_awkward, unsynced }
+        Case { is_source, has_disk, has_state, is_awkward, unsynced, dies_unguarded }
     };
     let (mut open, mut known) = (Vec::from_iter((0..16).map(case).map(Host::new)), HashSet::new());
     while let Some(host) = open.pop() {
@@ -469,7 +476,7 @@ fn explore(unsynced: fn(&Entry) -> bool) -> Result<usize, (Broken, Box<Host>)> {
 
 #[test]
 fn promises_hold() {
-    println!("{} states", explore(|_| false).unwrap());
+    println!("{} states", explore(|_| false, false).unwrap());
 }
 
 #[test]
@@ -480,6 +487,12 @@ fn each_sync_in_the_pause_is_needed() {
         |entry| matches!(entry, Entry::Unwritten(_)),
     ];
     for (index, unsynced) in entries.into_iter().enumerate() {
-        assert!(explore(unsynced).is_err(), "entry {index} needs none");
+        assert!(explore(unsynced, false).is_err(), "entry {index} needs none");
     }
+}
+
+#[test]
+#[should_panic(expected = "Startable")]
+fn known_issue_f5_no_start_between_the_blockers_end_and_the_definitions() {
+    explore(|_| false, true).map_err(|(broken, _)| broken).unwrap();
 }
