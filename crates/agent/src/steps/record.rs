@@ -49,7 +49,7 @@ impl Record {
         let earlier = last.into_iter().flat_map(|last| [vec![last.order.id], last.earlier_ids]);
         Self {
             is_on_trial: is_on_trial || order.step.reboots(),
-            earlier_ids: earlier.flatten().take(EARLIER_IDS).collect(),
+            earlier_ids: earlier.flatten().filter(|id| *id != order.id).take(EARLIER_IDS).collect(),
             state: State::Due,
             order,
             command,

@@ -122,6 +122,8 @@ pub(in crate::state) struct Sendings {
     pub is_under_way: bool,
     /// When the next may begin.
     pub next_ms: u64,
+    /// The ID of the last order, if that was of a `confirm`.
+    pub confirm_id: Option<u64>,
     /// The order that the agent has just refused, and why.
     pub refusal: Option<(u64, Failure)>,
 }

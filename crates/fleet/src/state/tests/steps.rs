@@ -25,6 +25,8 @@ enum Fate {
     FallsBack,
     Refused,
     Hangs,
+    /// The order begins only once it has stood for a while.
+    Slow,
 }
 use Fate::*;
 
@@ -40,6 +42,8 @@ struct Site {
     away: Option<u32>,
     /// Each step that has begun, and its order's ID.
     begun: Vec<(Step, u64)>,
+    /// The ID of each order that has been taken, and has not begun at once.
+    put_off: Vec<u64>,
     check_failure: Option<&'static str>,
     gate_failure: Option<&'static str>,
 }
@@ -64,6 +68,7 @@ impl Site {
             has_vm: false,
             away: None,
             begun: Vec::new(),
+            put_off: Vec::new(),
             check_failure: None,
             gate_failure: None,
         };
@@ -123,6 +128,11 @@ impl Site {
         } else if fate == Refused {
             return Some(failure(FailureKind::Host, "no such program"));
         }
+        if fate == Slow && self.put_off.last() != Some(&id) {
+            self.put_off.push(id);
+            return None;
+        }
+        let fate = if fate == Slow { Works } else { fate };
         self.begun.push((step, id));
         let end = match fate {
             Exits(status) => Some(StepEnd::Exited(status)),
@@ -204,7 +214,8 @@ impl Site {
 
 #[test]
 fn each_step_begins_once_wherever_the_leader_is_lost() {
-    let cases: [(&[_], &[_], _); 5] = [
+    let cases: [(&[_], &[_], _); 6] = [
+        (&[(Install, Slow), (Kexec, Slow), (Confirm, Slow)], &[Install, Kexec, Confirm], true),
         (&[], &[Install, Kexec, Confirm], true),
         (&[(Kexec, FallsBack)], &[Install, Kexec, Full, Confirm], true),
         (&[(Kexec, Exits(1))], &[Install, Kexec, Full, Confirm], true),

@@ -114,7 +114,8 @@ impl Fleet {
         let has_begun = host.run_of(order.id).is_some() && order.step != Step::Confirm;
         let next_ms = if has_begun { 0 } else { self.now_ms + RESEND_MS };
         let refusal = refusal.map(|failure| (order.id, failure));
-        host.sendings = Sendings { is_under_way: false, next_ms, refusal };
+        let confirm_id = (order.step == Step::Confirm).then_some(order.id);
+        host.sendings = Sendings { is_under_way: false, next_ms, confirm_id, refusal };
     }
 
     /// For a host that has been handed over: sends its order to reboot, or acts on what came of that.
@@ -249,7 +250,10 @@ impl Fleet {
         if self.hosts[name].latest_step().is_some_and(|run| run.end.is_none()) {
             return None;
         }
-        let id = self.draw_id();
+        // A new order would take the place of one that has yet to begin, again and again on a slow host.
+        let host = &self.hosts[name];
+        let unbegun = host.sendings.confirm_id.filter(|id| host.run_of(*id).is_none());
+        let id = unbegun.unwrap_or_else(|| self.draw_id());
         self.send_step(name, id, Step::Confirm)
     }
 }
