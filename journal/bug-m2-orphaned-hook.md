@@ -34,3 +34,8 @@ Each was built, and run under `m2-controller-dies.sh` with the controller's reco
 A second run can return a host to service while the first is about to reboot it, and so lose VMs. A host that times out stays closed. A disk that is put back is inside the fault model, and the second attempt does nothing for a machine that stays down.
 
 `m2-controller-dies.sh before lost` is expected to fail.
+
+## Ended by moving the record
+
+The argument above holds for any record that is not on the host. [A host's own steps](host-steps.md) are recorded there, and run once whatever becomes of any controller (`each_step_begins_once_wherever_the_leader_is_lost`, `a_step_runs_once_though_its_agent_and_its_controller_are_killed`).
+For a `patch_hook` nothing has changed. That is now [a limit](../docs/promises.md#limits), and its script is still expected to fail.

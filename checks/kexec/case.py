@@ -11,8 +11,8 @@ from typing import Any
 from machines import NEW, OLD, ROOT, Fleet, say, side_by_side, until
 
 START = f"decant rollout start --kernel {NEW} --reboot kexec"
-# Only the fall-back's own time is shorter than by default. A failure does not pause these.
-WITH_FALL_BACK = f"{START} --canaries 0 --check-timeout 3m --max-failures 1"
+# A failure does not pause these.
+WITH_FALL_BACK = f"{START} --canaries 0 --max-failures 1"
 
 
 def readme_commands(heading: str) -> list[str]:
