@@ -1,0 +1,70 @@
+# Where a drain's time goes at 100 Gbit/s
+
+Twelve domains of random memory leave a host that has eight cores for the work. The link needs 2.03 s, and the aim was 1.8 times that, on 2.0 CPU-s a GiB. **Neither is met.**
+Every figure is from an idle Zen 3 under Linux 6.18, and every page was right.
+
+## The roofline
+
+`decant-lab bench copy` sends memory through decant's own TLS connections, and does nothing else. With eight cores at each end, 16 GiB took 2.15 s: 64 Gbit/s, on 1.88 CPU-s a GiB.
+So on this machine the cores are the limit, and the link is not.
+
+| | time, s | ratio |
+| --- | --- | --- |
+| The link | 2.03 | 1 |
+| The drain's 23.7 GiB at the bare copy's speed | 3.2 | 1.57 |
+| The same, with the 0.8 s of a domain's set-up and end in which no page flows | 4.0 | 1.97 |
+| The 36 CPU-s that the source used, on eight cores that never idle | 4.55 | 2.24 |
+| Measured, at d0e448f2 | 6.42, 6.42 | 3.14, 3.16 |
+
+The aim therefore needs a page to cost what it costs the bare copy, and half of the fixed time to go too.
+
+## The passes over each byte
+
+CPU-ms a GiB in that drain, by `perf`. The lab's link is a veth, so each side's cores also do the work of a network card.
+
+| source | | destination | |
+| --- | --- | --- | --- |
+| Softirqs | 389 | Softirqs | 424 |
+| TCP and the qdisc | 160 | Copy out of the socket | 128 |
+| Pin the guest's RAM, and copy it | 204 | Decrypt | 184 |
+| Hash | 60 | `ring` moves the plaintext over the record's header | 137 |
+| Encrypt | 203 | Zero the new RAM | 116 |
+| Copy into the socket | 218 | Store | 87 |
+| Track writes | 43 | | |
+| The rest | 221 | The rest | 240 |
+| In all | 1,498 | In all | 1,316 |
+
+That is four passes on the source, and five on the destination. Half of the source's time is the kernel's network stack, which only kernel TLS on a card, or sending with no copy, would shorten. A veth offers neither.
+
+## Why the source's cores idle
+
+- No page flows until libvirt has prepared the first domain, or after the last pause.
+- Each handover halved the cores of the other moves, twelve times for about 0.15 s.
+- In the first two seconds the scheduler's trials let moves start only one by one.
+
+## What each change gains
+
+**Decryption in place.** A record's body is now read to where its plaintext belongs, so nothing moves it afterwards. The destination's profile fell from 1,316 to 1,174 ms a GiB: the move went from 137 to 7, but the copy out of the socket rose from 128 to 194.
+The bare copy took 2.15 s with it and 2.40 s without, at the same CPU time, in one run each. A quiet domain of 16 GiB took 3.22 s with it and 3.14 s without: the source is the limit there.
+
+[Kept streams](kept-streams.md#the-gain) help small VMs, and do not show in this drain.
+
+## What failed
+
+Two more changes were tried: an early end to a trial that the sender's cores bound, and longer frames. Every run is shown, and the noise between them is larger than any of the changes.
+
+| | time, s | CPU-s a GiB | lost work, s |
+| --- | --- | --- | --- |
+| With none of the changes | 7.25 | 3.04 | 0.55 |
+| With all | 7.66, 6.17 | 2.80 in the second | 0.99, 1.13 |
+| Without the early end | 6.14 | 2.72 | 0.53 |
+| Without longer frames | 6.02 | 2.70 | 0.85 |
+
+The early end had the biggest VM ordered 0.9 s sooner. But the drain was no shorter, and guests lost more work, so both were undone.
+
+These were tried in a small C program, over loopback and with no cipher. The figures are CPU-ms a GiB.
+
+- **`vmsplice` in place of `write`.** Sending fell from 240 to 191. But reading the RAM rose from 100 to about 145, and receiving from 130 to 160.
+- **Frames of 256 KiB, to stay in the cache.** Sending rose to 330.
+- **Buffers in huge pages, and one flat buffer in place of many records.** No change.
+- **Aligning buffers.** `rep movsb` is 17 times slower on Zen 3 if the destination lies 1 to 31 bytes after the source, modulo 4,096. Our buffers seldom do.
