@@ -52,4 +52,14 @@ A quiet KVM guest waits 0.17 s for its first page, and 0.07 under QEMU's own mig
 
 ## What to try next
 
-Run the source's set-up of 60 ms beside Prepare. Compare the hot guest's chunks further ahead of its sending, so that its late rounds fill the link. End a trial early once its sender is plainly the limit.
+Neither of the two long waits is gone. In a later trace Prepare took 388 ms of the 600 until the first page, and the drain ended 310 ms after its last move. These were designed, and **not built**:
+
+| idea | would save | what it needs, or why not |
+| --- | --- | --- |
+| Pages land in a file of the agent's, which QEMU then maps over its own RAM | 0.45 s | AppArmor and SELinux refuse QEMU that file, and the mapping loses its NUMA policy. |
+| The destination keeps the first round's frames in a spool, and replays them once Prepare has ended | 0.45 s, for 1.4 GB copied twice | The best of these. The offer must give the regions' sizes, and the source must not pause until the destination says that it has replayed them. That is a new message, for the simulator and `chaos` too. |
+| A host is drained once QEMU is gone, before Confirm returns | 0.2 s | Closing the host lists its domains, which waits for the lock that Confirm holds. Without that list a domain could start unseen. |
+
+Even both savings would leave about 1.23 of the 1.315 in that trace, so an aim of 1.12 also needs fewer bytes.
+
+Track the source's RAM beside Prepare. Compare the hot guest's chunks further ahead of its sending, so that its late rounds fill the link. End a trial early once its sender is plainly the limit.

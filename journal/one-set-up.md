@@ -35,6 +35,18 @@ The price is that a tenant's `virsh blockresize` or snapshot now waits from the 
 
 It is more lenient in one case: a definition that stays behind is not planned at all.
 
+## Decisions that read words
+
+The survey now names a domain's `Veto`: a cloud's, for now, or lasting. The controller and the agent used to find that in its reason, and `Veto::of_release_0_3` still does for an agent of that release. These remain:
+
+| where | reads | why it stays |
+| --- | --- | --- |
+| `Failure::is_of_formats` | "stream formats differ" | Release 0.3.0 refuses a kind of failure that it does not know, so it needs a field in every stored and reported failure. |
+| The survey and its rehearsal of the stream | Whether a refusal is the constant `HANGS` | The engine's refusals are still strings. |
+| `find_regions` | The sentences among the regions of 0.3.0 | They go with that release. |
+
+No list of named abilities was added. `can_fall_back`, `verifies_disks`, `is_current` and `qemu-stream` are constants that only 0.3.0 reads, so today it would be empty.
+
 ## What stays apart
 
 A dry run takes no job and claims no place, since either would hold up a tenant for a move that never comes. It makes the same description, and the same admission up to the first file that would change.
