@@ -8,7 +8,7 @@ use decant_api::traits::{Names, TraitKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::occupancy::{Key, Mobility, Vm, address};
-use super::snapshot::{Host, Patch, Snapshot, Transfer};
+use super::snapshot::{Host, Patch, Snapshot, Transfer, Trust};
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
@@ -92,15 +92,21 @@ pub(super) struct Class<'a> {
 }
 
 impl<'a> Class<'a> {
-    fn key(host: &Host<'a>) -> (Patch, Option<&'a str>, usize, &'a [String]) {
+    fn key(host: &Host<'a>) -> (Patch, bool, Option<&'a str>, usize, &'a [String]) {
         let cpu = address(host.traits(TraitKind::CpuFeature));
-        (host.patch, host.pool(), cpu, &host.report.features)
+        (host.patch, host.trust == Trust::FellBack, host.pool(), cpu, &host.report.features)
     }
 
     /// Patched hosts first. Then the oldest CPUs, since fewer VMs can use their room.
     fn rank(host: &Host<'a>) -> impl Ord + use<'a> {
         let cpu = host.traits(TraitKind::CpuFeature);
-        (host.patch, cpu.map_or(usize::MAX, |it| it.len()), cpu, &host.report.features, host.pool())
+        (
+            (host.patch, host.trust == Trust::FellBack),
+            cpu.map_or(usize::MAX, |it| it.len()),
+            cpu,
+            &host.report.features,
+            host.pool(),
+        )
     }
 
     pub fn cpu(&self) -> Option<&'a Names> {

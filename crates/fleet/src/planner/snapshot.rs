@@ -257,6 +257,8 @@ pub enum Trust {
     Untried,
     /// The host is being judged, and gets only a few small VMs.
     Canary,
+    /// The host has fallen back to its old kernel. It lends its room once patched hosts have none.
+    FellBack,
 }
 
 /// A move under way, as its source reports it. Rates are in bytes a second.

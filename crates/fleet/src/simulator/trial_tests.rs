@@ -1,9 +1,9 @@
 //! What a bad kernel costs, and a host that never returns.
 
 use decant_api::controller::MigrateVm;
-use decant_api::rollout::{Checks, Member, Policy, Stage, State};
+use decant_api::rollout::{Checks, Member, Policy, Stage, StartRollout, State};
 
-use super::tests::{TICK_MS, fleet, start};
+use super::tests::{TICK_MS, at_rest, fleet, start};
 use super::*;
 
 fn one_canary() -> Policy {
@@ -153,4 +153,21 @@ fn a_silent_host_is_given_up_sooner_once_five_are_back_unless_a_timeout_was_give
         simulator.handovers(MINUTE + 9);
         assert!(matches!(simulator.stage(&hosts[0]), Stage::Failed { .. }), "{minutes}");
     }
+}
+
+#[test]
+fn a_host_that_has_fallen_back_gets_vms_only_if_no_patched_one_has_room() {
+    let destination = |capacity_of_b| {
+        let (intent, reports) = fleet(&[(4, &[2]), (capacity_of_b, &[]), (9, &[])]);
+        let mut simulator = at_rest((intent, reports));
+        let rollout = StartRollout { hosts: vec!["a".into()], policy: Policy::default() };
+        simulator.fleet.start_rollout(rollout, 0).unwrap();
+        let store = simulator.store.as_mut().unwrap();
+        simulator.fleet.take_changes().0.into_iter().for_each(|change| store.apply(change));
+        store.hosts.get_mut("c").unwrap().turn.stays_in_service = true;
+        simulator.elect_leader();
+        simulator.handovers(9);
+        simulator.copies().next().unwrap().host.clone()
+    };
+    assert_eq!([destination(4), destination(1)], ["b", "c"]);
 }

@@ -163,6 +163,7 @@ impl Fleet {
         match host.is_patched() && !host.is_proven() && self.has_trials() {
             true if host.intent.turn.is_canary => Trust::Canary,
             true if host.occupancy.vms().is_empty() => Trust::Untried,
+            false if host.intent.turn.stays_in_service && self.is_rolling() => Trust::FellBack,
             _ => Trust::Full,
         }
     }
