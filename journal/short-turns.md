@@ -62,7 +62,7 @@ Minutes, with 5% spare. The first three rows are seeds 1 and 2, or 2 alone, at a
 
 ## The model
 
-It resent every page that was written during a round. The engine protects each chunk just before it sends it, so about half of those writes are free. The model was 6 to 12% slow on big guests for that, and now counts so.
+It resent every page that was written during a round. The engine protects each chunk just before it sends it, so about half of those writes are free. The model was 6 to 12% slow on big guests for that. It now counts so, and the worst of those runs is 3% off.
 A real rollout of 24 domains on four hosts then took 187.9 s, and the model 179.6. It has one host out at a time, so it does not test how drains share links.
 
 ## A host that never returns
