@@ -63,6 +63,27 @@ Those two runs peaked at 2,288 and 5,499 MiB. The new wait came between making t
 
 Raising a host's write quota to pay for [stored events](events-from-outcomes.md) let a lying host write more than its test allows, and was taken back.
 
+## The lanes starve at 10,000 hosts
+
+The aim was a wait of 2 s for an order, and a takeover under 10 s. **Both were missed, and the first wave is worse than was recorded.** In five runs on an otherwise idle machine, two side by side, the rack that was cut off
+had not been called unreachable after 50 to 100 s, when each was stopped. Eight lanes, a planner that rests less, and making an order's calls on its lane changed nothing. One run of d0e448f2 alone, at a load of 75, did the same, with 10,174 late commands. 2,500 hosts were fine at that load.
+
+A lane's clock counts at most 250 ms for each pass through its backlog, so it all but stands still. Four seconds of the first wave, at a load of 45, show why there is a backlog:
+
+| thread | running | waiting for a lock | waiting for a core | idle |
+| --- | --- | --- | --- | --- |
+| Each lane | 45% | 50% | 5% | none |
+| The planner | 22% | | | |
+| The two that make the views, together | 60% of one | | | |
+
+So the fleet's lock is the limit after all. The views and the planner hold it for a tenth of a second each, one after another. A lane blocks on it for a millisecond at a time, and does no I/O meanwhile.
+Its top symbols are those of tasks that are woken, and find the lock taken again. The overview costs most, in `best_copies` of the VMs that are moving.
+
+One trial had the views take turns within a quarter of the time, and a lane wake 256 tasks at once. In the tests' build, at a load of 50 to 60, the rack was noticed after 54 s and the takeover took 17. That is no cure, and it was not merged.
+Still to try: lanes that wait for the lock without blocking, and views that are made from a snapshot.
+
+A takeover's CPU time, at 2,500 hosts, is 26% handshakes, 16% first reports under the lock, and 4% before the first dial.
+
 ## A clock that stopped with the term
 
 The independent check (`drains`, seed 945446) found a `vm migrate` that was never answered. Its leader had been deposed, and the request still waited for its hosts' next reports.
