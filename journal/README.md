@@ -87,6 +87,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Planning the night](planning-the-night.md), and where its hours go; [timing a drain](timing-a-drain.md) over unequal links; [starting moves ahead](starting-ahead.md); [sampling domains](sampling-domains.md).
 - [A drain leaves a destination that nobody hears](leaving-a-silent-destination.md).
 - [A planner for short turns](short-turns.md): the floor, chains of evictions, and a host that never returns.
+- [Hosts that patch themselves](host-steps.md): a step that runs once, kexec, and the ways back from a bad kernel.
 - [A canary is judged under guests](canaries-under-guests.md); [spreading a rollout, and counting processors](spreading-a-rollout.md) (SRE2); [a history of rollouts](a-history-of-rollouts.md).
 - [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
@@ -574,6 +575,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SRE1](bug-sre1-bad-kernel-kills-the-fleet.md). A kernel that crashed under guests killed the fleet.
 - [SRE3](bug-sre3-retry-forgets-the-night.md). A retry made `rebalance back` forget the night.
 - [SRE4](bug-sre4-etcd-drops-the-rules.md). Going over to etcd dropped every rule.
+- [SRE5](bug-sre5-edited-configuration-file.md). The runbook's upgrade stopped at an edited configuration file.
 - [SRE6](bug-sre6-suspend-pages.md). An owner's suspend paged the operator.
 - [FR4](bug-fr4-huge-pool-counts-as-room.md). The pool of huge pages counted as room.
 - [ST10](bug-st10-snapshots-left-by-the-proxy.md). The proxy left internal snapshots behind.
