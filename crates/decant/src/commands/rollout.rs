@@ -33,6 +33,7 @@ Examples:
   decant rollout start --start-time 22:00 --end-time 06:00 --time-zone Europe/Berlin")]
     Start(Box<Start>),
     /// Show how far the rollout has come, and what holds it up
+    #[command(after_help = "Examples:\n  decant rollout status\n  decant rollout status 7")]
     Status {
         /// An earlier rollout, by its number in `rollout list`
         id: Option<u64>,
