@@ -1,5 +1,5 @@
 //! Sees to what a move, a crash or a power cut has left of a domain. [The machine](crate::machine::recovery)
-//! decides, from the domain's [ledger](crate::ledger), and [`runner`] takes its steps.
+//! decides, from the domain's [ledger], and [`runner`] takes its steps.
 
 pub(crate) mod aside_definition;
 pub(crate) mod claim;

@@ -268,7 +268,7 @@ impl Connection {
         self
     }
 
-    /// From now on, never blocks. The next read continues a partial frame, and [`Sender::flush`]
+    /// From now on, never blocks. The next read continues a partial frame, and `Sender::flush`
     /// sends what a write left over.
     pub fn non_blocking(mut self) -> Self {
         (self.sender.wait, self.receiver.wait) = (Wait::Never, Wait::Never);
