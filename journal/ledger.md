@@ -71,6 +71,8 @@ It has no caller of the proxy, no operator who removes a blocker, and no second 
 
 It runs after the agent has killed the last one's guards, and before it recovers any move. The proxy of 4f8810de writes none of these files.
 My first version had no marker. A crash among the removals would then have left `decant-leaving/UUID.json` without `UUID.gone`, and the next start would have taken a guest that was handed over for one that was not.
+It also left out `decant-unused-arrivals`. I had listed the releases' files by their constants, and that path was no constant then. An upgraded destination so forgot that a guest never ran, and its source stayed in doubt.
+`proxy/both-hosts-reboot.py released=b` shows that.
 
 Its tests are each state of those files, as 39a7c91, f0f1ece6 and 4f8810de wrote them, and two whole hosts of 4f8810de that lose power in the pause: `libvirt/put-back-lacks-checkpoints.sh released`, with and without `aside`.
 The plan had a directory from each row of the lab's table of kills. That was not done.

@@ -1,11 +1,13 @@
 #!/usr/bin/env -S python3 -B
 """both-hosts-reboot.py timeout=SECONDS: the source loses power just before the pause, and the destination reboots before that is back.
-The guest never ran there, so the source must put back what the move has taken away. Autostart stands for that."""
+The guest never ran there, so the source must put back what the move has taken away. Autostart stands for that.
+With `released=b` the destination has the last release until it reboots."""
 
 import threading
 from collections.abc import Callable
 from pathlib import Path
 
+import rig
 from rig import CALL, Host, Message, Nova, main, wait
 
 SUSPEND = 34
@@ -31,7 +33,9 @@ def test() -> list[str]:
     a.power_off()
     settings.write_text(without_relay)
     wait(lambda: b.phase() == "failed", 60, "b to give up")
-    wait(Path(f"{b.dir}/var/lib/libvirt/decant/ledger/outcomes").exists, 30)
+    record = "decant-unused-arrivals" if rig.RELEASED else "decant/ledger/outcomes"
+    wait(Path(f"{b.dir}/var/lib/libvirt/{record}").exists, 30, "b's record")
+    rig.RELEASED = None
     b.power_off()
     b.boot(proxy=False)
     a.boot(proxy=False)

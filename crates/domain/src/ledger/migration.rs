@@ -31,6 +31,7 @@ const LEAVING: &str = "var/lib/libvirt/decant-leaving";
 const DEPARTURES: &str = "var/lib/libvirt/decant/departures";
 const UNFINISHED: &str = "var/lib/libvirt/decant/unfinished";
 const ENDING: &str = "var/lib/libvirt/decant/ending";
+const UNUSED: &str = "var/lib/libvirt/decant-unused-arrivals";
 const COMPLETED: &str = "run/libvirt/decant-departures";
 
 /// `decant-leaving/UUID.json`.
@@ -126,7 +127,14 @@ fn take_over_within(root: &Path, ledgers: &Path) -> io::Result<()> {
     let old = [LEAVING, DEPARTURES, UNFINISHED, ENDING, COMPLETED].map(|old| root.join(old));
     let uuid_in = |path: PathBuf| path.file_stem()?.to_str()?.parse::<Uuid>().ok();
     let uuids = BTreeSet::from_iter(old.iter().flat_map(entries).filter_map(uuid_in));
-    if !uuids.is_empty() && !marker.try_exists()? {
+    let unused = read_old::<Vec<(MigrationId, String)>>(&root.join(UNUSED))?;
+    if (!uuids.is_empty() || unused.is_some()) && !marker.try_exists()? {
+        store::update(&ledgers.join(outcomes::FILE), Durability::Synced, |all| {
+            // That list has the latest first.
+            for (id, source) in unused.iter().flatten().rev().cloned() {
+                outcomes::add(all, Outcome { id, peer: Some(source), kind: Kind::NeverRan });
+            }
+        })?;
         uuids.iter().try_for_each(|&uuid| convert(root, ledgers, uuid))?;
         with_room(|| durable::replace(&marker, b"", durable::PUBLIC))?;
     }
@@ -135,8 +143,10 @@ fn take_over_within(root: &Path, ledgers: &Path) -> io::Result<()> {
             fs::remove_dir_all(directory).and_then(|()| durable::sync_parent(directory)),
         )?;
     }
-    if marker.try_exists()? {
-        fs::remove_file(&marker).and_then(|()| durable::sync_parent(&marker))?;
+    for file in [root.join(UNUSED), marker] {
+        if file.try_exists()? {
+            fs::remove_file(&file).and_then(|()| durable::sync_parent(&file))?;
+        }
     }
     Ok(())
 }
@@ -382,6 +392,23 @@ mod tests {
         let outcomes = store::read::<Vec<Outcome>>(&root.path().join("ledger/outcomes")).unwrap();
         let id = ID.to_owned().try_into().unwrap();
         assert_eq!(outcomes, [Outcome { id, peer: Some("a".into()), kind: Kind::NeverRanOnFiles }]);
+    }
+
+    #[test]
+    fn a_full_list_of_unused_arrivals_is_taken_over() {
+        let root = host_with(&[]);
+        let old = Vec::from_iter((0..1024).map(|age| (format!("{age:016x}"), "a")));
+        durable::replace(&root.path().join(UNUSED), json!(old).to_string().as_bytes(), 0o644)
+            .unwrap();
+        ledger_of(root.path());
+        let new = store::read::<Vec<Outcome>>(&root.path().join("ledger/outcomes")).unwrap();
+        assert!(new.iter().all(|outcome| outcome.kind == Kind::NeverRan));
+        let listed = new
+            .iter()
+            .rev()
+            .map(|outcome| (outcome.id.to_string(), outcome.peer.as_deref().unwrap()));
+        assert_eq!(Vec::from_iter(listed), old);
+        assert!(!root.path().join(UNUSED).exists());
     }
 
     #[test]

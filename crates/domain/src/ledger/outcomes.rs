@@ -12,8 +12,9 @@ use super::{DIRECTORY, Durability, store};
 
 pub(super) const FILE: &str = "outcomes";
 
-/// Of each [`Kind`].
-const MAX_KEPT: usize = 256;
+/// Of each [`Kind`] that is reported to a controller.
+const MAX_REPORTED: usize = 256;
+const MAX_NEVER_RAN: usize = 1024;
 
 /// How one move has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +60,9 @@ pub(crate) fn forget(id: MigrationId) -> io::Result<()> {
 
 pub(super) fn add(all: &mut Vec<Outcome>, new: Outcome) {
     all.retain(|old| old.id != new.id);
+    let max_kept = if new.kind == Kind::NeverRan { MAX_NEVER_RAN } else { MAX_REPORTED };
     let mut alike = (0..all.len()).filter(|&index| all[index].kind == new.kind);
-    if let Some(oldest) = alike.nth_back(MAX_KEPT - 1) {
+    if let Some(oldest) = alike.nth_back(max_kept - 1) {
         all.remove(oldest);
     }
     all.push(new);
