@@ -12,7 +12,7 @@ const VMS_PER_GUEST: usize = 4;
 const SHORTLIST: usize = 256;
 
 impl<'a> CapacityTable<'a> {
-    /// Reserves the smallest VMs that suit it for each canary that has none. They come from hosts
+    /// Reserves the smallest running VMs that suit it for each canary that has none. They come from hosts
     /// that are due if they can, since those VMs must move anyway.
     pub(super) fn load_canaries(&mut self) {
         let hosts = &self.snapshot.hosts;
@@ -27,6 +27,7 @@ impl<'a> CapacityTable<'a> {
                 sources(Patch::Due).chain(sources(Patch::Done)).flat_map(|host| self.waiting(host));
             let suits = |table: &Self, subject: VmToPlace<'a>| {
                 table.capacity(canary).free_mib >= subject.vm.mib()
+                    && !hosts[subject.source()].spec_of(subject.vm).is_paused()
                     && table.check_host(subject, canary, Strictness::Any).is_ok()
             };
             let vms = vms.map(|subject| VmToPlace { is_for_canary: true, ..subject });

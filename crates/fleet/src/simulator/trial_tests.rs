@@ -171,3 +171,58 @@ fn a_host_that_has_fallen_back_gets_vms_only_if_no_patched_one_has_room() {
     };
     assert_eq!([destination(4), destination(1)], ["b", "c"]);
 }
+
+#[test]
+fn a_kernel_that_kills_guests_and_stays_up_gets_no_more_of_them() {
+    for spares_canary in [false, true] {
+        let (mut simulator, mut patched, mut deaths) = (small_fleet(), BTreeSet::new(), 0);
+        for _ in 0..400 {
+            for host in simulator.handovers(1) {
+                simulator.patch(&host);
+                patched.insert(host);
+            }
+            let is_bad = |host: &Member| {
+                patched.contains(&host.name) && !(spares_canary && host.turn.is_canary)
+            };
+            for host in simulator.members().into_iter().filter(is_bad) {
+                let copies = simulator.copies_on(&host.name).to_vec();
+                for copy in copies.iter().filter(|copy| copy.state == VmState::Running) {
+                    simulator.shut_off(&host.name, &copy.spec.name);
+                    deaths += 1;
+                }
+            }
+        }
+        assert!(matches!(simulator.state(), State::Paused { .. }), "{spares_canary}");
+        // The moves that were under way arrive too.
+        assert!((1..=if spares_canary { 6 } else { 3 }).contains(&deaths), "{deaths}");
+    }
+}
+
+#[test]
+fn a_canary_whose_guests_are_drained_away_has_not_failed() {
+    let mut simulator = start(fleet(&[(20, &[1, 2, 3, 4][..]); 5]), one_canary());
+    let canary = simulator.patch_canary();
+    simulator.handovers(9);
+    simulator.fleet.drain(&canary).unwrap();
+    simulator.handovers(9);
+    assert_eq!((simulator.running_on(&canary), simulator.stage(&canary)), (0, Stage::Patched));
+    simulator.fleet.uncordon(&canary).unwrap();
+    simulator.handovers(9);
+    assert_eq!(simulator.running_on(&canary), 3);
+}
+
+#[test]
+fn a_canary_is_sent_no_suspended_domain() {
+    let (intent, mut reports) = fleet(&[(14, &[]), (14, &[1, 2])]);
+    let engine = Some(decant_api::MigrationEngine::Decant);
+    let settings = decant_api::DomainSettings { uuid: "b0".into(), engine, why: None };
+    reports[1].vms[0].spec = settings.into_spec("b0", 1).with_pause(true);
+    reports[1].vms[0].state = VmState::Paused;
+    reports.iter_mut().for_each(|report| report.vmms.push(decant_api::LIBVIRT.into()));
+    let mut simulator = at_rest((intent, reports));
+    let rollout = StartRollout { hosts: vec!["a".into()], policy: one_canary() };
+    simulator.fleet.start_rollout(rollout, 0).unwrap();
+    simulator.patch_canary();
+    simulator.handovers(9);
+    assert_eq!(Vec::from_iter(simulator.copies_on("a").iter().map(|vm| &*vm.spec.name)), ["b1"]);
+}

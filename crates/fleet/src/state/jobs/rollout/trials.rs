@@ -5,13 +5,14 @@
 //! first guest runs, and only a few times as many are on trial under guests as are proven. So a kernel that
 //! crashes under guests costs the canary's few; and one that crashes only on other hardware, a small wave's.
 //!
-//! Only the proof is stored. A new leader times each trial afresh. [`super::relapses`] sees the crashes.
+//! Only the proof is stored. A new leader times each trial afresh. A guest's death is seen here, and a
+//! host's in [`super::relapses`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use decant_api::VmState;
 use decant_api::agent::boot_of;
 use decant_api::rollout::{Checks, State};
+use decant_api::{Migration, Vm, VmState};
 
 use super::checks::INTERVAL_MS;
 use crate::planner::Trust;
@@ -22,6 +23,10 @@ const PROOF_MS: u64 = 20_000;
 /// So many hosts may be on trial under guests for each that is proven.
 const GROWTH: usize = 8;
 
+/// A domain that dies looks like one that its owner has shut off. One such end fails a canary, which costs
+/// only a pause. Among thousands of other hosts owners cause a few, so it takes this many to fail one.
+const MAX_VANISHED: usize = 3;
+
 /// The trials that this leader is timing, by the hosts' names.
 #[derive(Debug, Default)]
 pub(in crate::state) struct Trials(BTreeMap<String, Trial>);
@@ -30,7 +35,11 @@ pub(in crate::state) struct Trials(BTreeMap<String, Trial>);
 struct Trial {
     /// Since when the host has been seen well, and whether it had guests then.
     since: Option<(u64, bool)>,
-    /// When a VM was first sent to it.
+    /// The VMs that have arrived or run there, and have not left.
+    guests: BTreeSet<String>,
+    /// How many of them have vanished.
+    vanished: usize,
+    /// When a VM was first sent to it; or once its guests have run, when they last did.
     sent_ms: Option<u64>,
     /// Whether a canary has answered this leader.
     has_answered: bool,
@@ -52,6 +61,7 @@ struct Seen {
     is_reachable: bool,
     /// Its agent vouches for what runs there.
     is_idle: bool,
+    /// A guest runs there, and no VMM has stopped one.
     has_guests: bool,
     is_receiving: bool,
     /// The planner would send it VMs.
@@ -65,12 +75,43 @@ impl Trials {
             trial.sent_ms.get_or_insert(now_ms);
         }
     }
+
+    /// Notes a move's end, since its guest may die before any step has seen it run.
+    pub fn note_end(&mut self, ended: &Migration) {
+        if let Some(trial) = self.0.get_mut(&ended.destination).filter(|_| ended.failure.is_none())
+        {
+            trial.guests.insert(ended.vm.clone());
+        }
+    }
 }
 
 impl Trial {
-    /// For how long the host has been well. That starts again with its first guest.
+    /// Follows the guests of a host whose agent vouches for them. Says why it has failed, if it has.
+    fn count_guests(
+        &mut self,
+        host: &HostRecord,
+        has_left: impl Fn(&str) -> bool,
+    ) -> Option<String> {
+        let running = host.live_copies().filter(|vm| vm.state == VmState::Running);
+        self.guests.extend(running.map(|vm| vm.spec.name.clone()));
+        let limit = if host.intent.turn.is_canary { 1 } else { MAX_VANISHED };
+        let gone = self.guests.extract_if(.., |name| host.occupant(name).is_none());
+        for name in Vec::from_iter(gone).into_iter().filter(|name| !has_left(name)) {
+            (self.vanished, self.since) = (self.vanished + 1, None);
+            if host.copy(&name).is_some() {
+                return Some(format!("its guest `{name}` has died since its patch"));
+            } else if self.vanished >= limit {
+                return Some(format!(
+                    "its guest `{name}` has died, or been shut off, since its patch"
+                ));
+            }
+        }
+        None
+    }
+
+    /// For how long the host has been well. That starts again as its guests begin or cease to run.
     fn time(&mut self, Seen { now_ms, has_guests, .. }: Seen) -> u64 {
-        let since = self.since.filter(|&(_, had_guests)| had_guests || !has_guests);
+        let since = self.since.filter(|&(_, had_guests)| had_guests == has_guests);
         now_ms.saturating_sub(self.since.insert(since.unwrap_or((now_ms, has_guests))).0)
     }
 
@@ -112,6 +153,9 @@ impl Trial {
             self.since = None;
         }
         let well_ms = self.time(seen);
+        if seen.has_guests {
+            self.sent_ms = Some(seen.now_ms);
+        }
         // A canary for which no VM is suited is judged empty.
         let awaits_guests = self.sent_ms.filter(|_| !self.is_loaded());
         match awaits_guests {
@@ -121,7 +165,13 @@ impl Trial {
                     && seen.now_ms >= sent_ms + checks.timeout_ms =>
             {
                 Verdict::Failed(
-                    "no move to it has worked since its patch; `decant report` says why".into(),
+                    match self.guests.is_empty() {
+                        true => {
+                            "no move to it has worked since its patch; `decant report` says why"
+                        }
+                        false => "its guests are paused; `decant vm list` says why",
+                    }
+                    .into(),
                 )
             }
             None if result.is_some()
@@ -169,7 +219,14 @@ impl Fleet {
     }
 
     pub(super) fn loads_canaries(&self) -> bool {
-        self.rollout_state() == Some(&State::Running) && !self.distrusts_patch()
+        // A canary that seems to have lost its guests gets no others, while its agent cannot yet tell.
+        let is_bereft = |(name, trial): (&String, &Trial)| {
+            let host = self.hosts.get(name).filter(|host| host.intent.turn.is_canary);
+            !trial.guests.is_empty() && host.is_some_and(|host| host.occupancy.vms().is_empty())
+        };
+        self.rollout_state() == Some(&State::Running)
+            && !self.distrusts_patch()
+            && !self.trials.0.iter().any(is_bereft)
     }
 
     /// See [`Limits::max_untried`](crate::planner::Limits::max_untried).
@@ -190,8 +247,18 @@ impl Fleet {
         for name in self.hosts_where(|host| host.is_patched() && !host.is_proven()) {
             let mut trial = earlier.remove(&name).unwrap_or_default();
             let (seen, now_ms) = (self.see(&self.hosts[&name]), self.now_ms);
+            let is_elsewhere = |vm: &Vm| {
+                vm.host != name
+                    && !matches!(vm.state, VmState::Leaving | VmState::Held | VmState::Failed)
+            };
+            let has_left = |vm: &str| self.copies_of(vm).any(is_elsewhere);
+            let death = (seen.is_reachable && seen.is_idle)
+                .then(|| trial.count_guests(&self.hosts[&name], has_left))
+                .flatten();
             let HostRecord { intent, probation, .. } = self.host_mut(&name);
-            let verdict = if intent.turn.is_canary {
+            let verdict = if let Some(why) = death {
+                Verdict::Failed(why)
+            } else if intent.turn.is_canary {
                 let result = probation.result.take().map(|(_, failure)| failure);
                 if result.is_some() {
                     probation.next_ms = now_ms + INTERVAL_MS.min(checks.min_ready_ms / 4);
@@ -238,7 +305,8 @@ impl Fleet {
             now_ms: self.now_ms,
             is_reachable: host.reachable,
             is_idle: host.report.as_ref().is_some_and(|report| report.watermark.busy == 0),
-            has_guests: host.live_copies().any(|vm| vm.state == VmState::Running),
+            has_guests: host.live_copies().any(|vm| vm.state == VmState::Running)
+                && !host.live_copies().any(|vm| vm.state == VmState::Paused && !vm.can_leave()),
             is_receiving: host.is_in_motion(),
             may_load: self.loads_canaries(),
         }

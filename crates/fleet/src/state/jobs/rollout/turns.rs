@@ -416,6 +416,7 @@ impl Fleet {
     /// Puts a draining host back once its moves have only failed for too long. Each retry looks like
     /// progress to the planner, so such a host is never blocked for long.
     pub(in crate::state) fn note_move_of_rollout(&mut self, ended: &Migration, now_ms: u64) {
+        self.trials.note_end(ended);
         if ended.failure.is_some() {
             self.end_consolidation(&ended.source);
         }
