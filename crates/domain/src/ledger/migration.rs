@@ -20,8 +20,7 @@ use serde::de::DeserializeOwned;
 use super::outcomes::{self, Kind, Outcome};
 use super::reserve::with_room;
 use super::{
-    Asked, DIRECTORY, Durability, Fingerprint, Leaving, Ledger, LeftDisk, Place, Placeholder,
-    Stage, store,
+    Asked, DIRECTORY, Durability, Fingerprint, Leaving, Ledger, LeftDisk, Place, Placeholder, Stage,
 };
 use crate::definition::{Stamp, file_of};
 use crate::durable::{self, entries, unless_missing};
@@ -96,7 +95,7 @@ static IS_PENDING: AtomicBool = AtomicBool::new(false);
 /// Call it as the agent starts, once no guard of an earlier agent's runs, and before any move is recovered.
 ///
 /// A guest in postcopy needs its agent whatever the disk does. So a failure only bars the use of any
-/// ledger, until [`retry`] succeeds.
+/// ledger, until a later scan succeeds.
 pub fn take_over() {
     // An earlier agent may have died between a write and its sync.
     entries(DIRECTORY).chain([DIRECTORY.into()]).for_each(|path| _ = durable::sync(path));
@@ -129,7 +128,7 @@ fn take_over_within(root: &Path, ledgers: &Path) -> io::Result<()> {
     let uuids = BTreeSet::from_iter(old.iter().flat_map(entries).filter_map(uuid_in));
     let unused = read_old::<Vec<(MigrationId, String)>>(&root.join(UNUSED))?;
     if (!uuids.is_empty() || unused.is_some()) && !marker.try_exists()? {
-        store::update(&ledgers.join(outcomes::FILE), Durability::Synced, |all| {
+        outcomes::update(&ledgers.join(outcomes::FILE), |all| {
             // That list has the latest first.
             for (id, source) in unused.iter().flatten().rev().cloned() {
                 outcomes::add(all, Outcome { id, peer: Some(source), kind: Kind::NeverRan });
@@ -181,9 +180,7 @@ fn convert(root: &Path, ledgers: &Path, uuid: Uuid) -> io::Result<()> {
         && let Ok(id) = id.to_owned().try_into()
     {
         let outcome = Outcome { id, peer: Some(source.into()), kind: Kind::NeverRanOnFiles };
-        store::update(&ledgers.join(outcomes::FILE), Durability::Synced, |all| {
-            outcomes::add(all, outcome)
-        })?;
+        outcomes::update(&ledgers.join(outcomes::FILE), |all| outcomes::add(all, outcome.clone()))?;
     }
     Ok(())
 }
@@ -277,6 +274,7 @@ pub(crate) fn read_old<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>
 mod tests {
     use serde_json::{Value, json};
 
+    use super::super::store;
     use super::*;
 
     const UUID: &str = "6f1c0b9e-2d4a-4c57-9a3e-0123456789ab";

@@ -2,13 +2,14 @@
 //!
 //! A move that the list lacks is only in doubt, and an operator can settle that.
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use decant_api::MigrationId;
 use serde::{Deserialize, Serialize};
 
 use super::{DIRECTORY, Durability, store};
+use crate::durable::{sync_parent, unless_missing};
 
 pub(super) const FILE: &str = "outcomes";
 
@@ -48,14 +49,24 @@ pub fn all() -> Vec<Outcome> {
 
 /// Takes the place of any other outcome of that move.
 pub fn keep(outcome: Outcome) -> io::Result<()> {
-    store::update(&path(), Durability::Synced, |all| add(all, outcome))
+    update(&path(), |all| add(all, outcome.clone()))
 }
 
 /// For a move that is tried again under the same ID.
 pub(crate) fn forget(id: MigrationId) -> io::Result<()> {
-    store::update(&path(), Durability::Synced, |all: &mut Vec<Outcome>| {
-        all.retain(|outcome| outcome.id != id);
-    })
+    update(&path(), |all| all.retain(|outcome| outcome.id != id))
+}
+
+/// A damaged list is dropped, or it would bar every arrival.
+pub(super) fn update(path: &Path, change: impl Fn(&mut Vec<Outcome>)) -> io::Result<()> {
+    match store::update(path, Durability::Synced, &change) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            tracing::warn!(%error, "forgetting how this host's earlier moves have ended");
+            unless_missing(fs::remove_file(path).and_then(|()| sync_parent(path)))?;
+            store::update(path, Durability::Synced, change)
+        }
+        updated => updated,
+    }
 }
 
 pub(super) fn add(all: &mut Vec<Outcome>, new: Outcome) {
@@ -70,4 +81,20 @@ pub(super) fn add(all: &mut Vec<Outcome>, new: Outcome) {
 
 fn path() -> PathBuf {
     Path::new(DIRECTORY).join(FILE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_damaged_list_is_begun_anew() {
+        let home = tempfile::tempdir().unwrap();
+        let path = home.path().join(FILE);
+        fs::write(&path, "damaged").unwrap();
+        let id = "00000000000000a1".to_owned().try_into().unwrap();
+        let outcome = Outcome { id, peer: None, kind: Kind::Resumed };
+        update(&path, |all| add(all, outcome.clone())).unwrap();
+        assert_eq!(store::read::<Vec<Outcome>>(&path).unwrap(), [outcome]);
+    }
 }
