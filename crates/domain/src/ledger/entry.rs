@@ -246,7 +246,8 @@ impl Leaving {
                 // libvirt cannot tell which volume a missing path is, so the definition goes whatever it names.
                 let is_startable =
                     self.has_own_state || fates.iter().any(|&fate| fate != Fate::Harmless);
-                if stage == Stage::HandedOver {
+                // A move whose QEMU has just died may have taken the guest back meanwhile.
+                if matches!(stage, Stage::HandedOver | Stage::Here) {
                     self.stage = if is_startable { Stage::Startable } else { Stage::SetAside };
                 }
             }
@@ -273,5 +274,28 @@ impl Leaving {
             self.disks.clear();
         }
         self.has_left = Some(has_left);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::LeftDisk;
+
+    #[test]
+    fn a_disk_that_is_renamed_as_its_guest_is_taken_back_is_not_forgotten() {
+        let at = Place { path: "disk".into(), place: String::new() };
+        let disks = vec![LeftDisk { at, aside: "old".into(), is_missing: false }];
+        let mut ledger = Ledger::default();
+        for entry in [
+            Entry::Departing(Leaving { disks, ..Leaving::default() }.into()),
+            Entry::HandedOver,
+            Entry::TakenBack,
+            Entry::DisksSetAside(vec![Fate::Harmless]),
+            Entry::Concluded { qemu: String::new(), has_left: false, keeps_definition: false },
+        ] {
+            ledger.apply(entry);
+        }
+        assert_eq!(ledger.departure.unwrap().disks.len(), 1);
     }
 }

@@ -14,8 +14,13 @@ use crate::{Libvirt, start_blocker};
 
 /// Call it before the destination gets any of the guest's state.
 pub(crate) fn enter_departure(domain: &Domain, leaving: Leaving) -> io::Result<()> {
+    append_between_passes(domain, Entry::Departing(leaving.into()))
+}
+
+/// For an entry that could otherwise drop a departure whose disks a pass is renaming.
+pub(crate) fn append_between_passes(domain: &Domain, entry: Entry) -> io::Result<()> {
     let _pass = PASSES.lock(domain.uuid);
-    ledger::append(domain, Entry::Departing(leaving.into()))
+    ledger::append(domain, entry)
 }
 
 /// An arrival that is in its ledger, and that recovery leaves alone.

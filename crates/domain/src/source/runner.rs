@@ -19,6 +19,7 @@ use crate::ledger;
 use crate::machine::source::{self as machine, Answer, Call, Entry, Facts, Goal, Next, Question};
 use crate::machine::source::{Refusal, Status};
 use crate::record::{Pause, Record, Side};
+use crate::recovery::notes::append_between_passes;
 use crate::storage::images::activation;
 use crate::storage::images::bitmap_storage::{spares, store_again};
 use crate::storage::images::unlocked::has_reloaded_bitmaps;
@@ -184,7 +185,7 @@ impl<'a> Runner<'a> {
             let Record { process: qemu, keeps_definition, .. } = copy.record();
             let concluded =
                 ledger::Entry::Concluded { qemu, has_left: end == End::Gone, keeps_definition };
-            if let Err(error) = ledger::append(&copy.domain, concluded) {
+            if let Err(error) = append_between_passes(&copy.domain, concluded) {
                 tracing::warn!(vm = copy.domain.name, %error, "cannot note how its move has ended");
             }
         }
