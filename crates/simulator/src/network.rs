@@ -252,6 +252,11 @@ impl Network {
         !self.is_rto_capped && open.flat_map(|it| &it.pipes).any(|pipe| pipe.rto > MAX_RTO)
     }
 
+    /// Whether the source's socket holds a frame of pages that TCP has yet to deliver.
+    pub fn holds_pages(&self, socket: Socket) -> bool {
+        self.connections[socket.0].pipes[Side::Destination as usize].queue.iter().any(|it| it.1)
+    }
+
     /// Whether the source's socket would take another frame.
     pub fn has_room(&self, socket: Socket) -> bool {
         let queue = &self.connections[socket.0].pipes[Side::Destination as usize].queue;

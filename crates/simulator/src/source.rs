@@ -206,6 +206,10 @@ impl SourceHost {
                 agent.machine.on_draining(id, env.instant());
             }
         }
+        for (&id, &socket) in &agent.sockets {
+            let bytes = if env.network.holds_pages(socket) { usize::MAX } else { 0 };
+            agent.machine.on_undelivered(id, bytes);
+        }
         agent.machine.on_readings(&readings, env.instant());
     }
 
@@ -475,7 +479,11 @@ impl Agent {
         {
             let has_room =
                 |id: &_| self.sockets.get(id).is_some_and(|&it| env.network.has_room(it));
-            let free = pool.carriers(next.is_retransmission, now).into_iter().filter(has_room);
+            let carriers = pool.carriers(next.is_retransmission, now);
+            let free = pool
+                .within_window(carriers, next.is_retransmission, 0)
+                .into_iter()
+                .filter(has_room);
             let Some(stream) = pool.least_queued(free, now) else { break };
             let batch = outbox.backlog.take().expect("one is ready");
             let id = outbox.backlog.on_sent(stream, batch.clone());

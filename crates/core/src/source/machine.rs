@@ -359,6 +359,12 @@ impl Source {
         self.sessions.pool_mut().is_some_and(|pool| pool.on_sent(id, batch, bytes, now))
     }
 
+    /// A connection's socket holds so many `bytes` that wait for the network. None do if the destination has
+    /// closed TCP's window.
+    pub fn on_undelivered(&mut self, id: StreamId, bytes: usize) {
+        self.sessions.pool_mut().into_iter().for_each(|pool| pool.on_undelivered(id, bytes));
+    }
+
     /// TCP has delivered more of the frames that wait in a connection's socket.
     pub fn on_draining(&mut self, id: StreamId, now: Instant) {
         self.idle.on_heard(now);

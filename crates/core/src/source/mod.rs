@@ -12,4 +12,4 @@ mod sessions;
 pub use action::Action;
 pub use handover::{Handover, Input, Output};
 pub use machine::{Opened, PageEvent, Readings, Source};
-pub use pool::Pool;
+pub use pool::{Pool, SHORT_FRAME_BYTES, Window};

@@ -363,6 +363,10 @@ impl Sender {
         self.socket.traffic()
     }
 
+    pub fn is_peer_full(&self) -> bool {
+        self.socket.is_peer_full()
+    }
+
     pub fn probe_peer(&self) -> Option<Duration> {
         self.socket.probe_peer().ok()
     }

@@ -187,6 +187,13 @@ impl Socket {
         Traffic { delivered, received }
     }
 
+    /// Whether the peer has closed TCP's window, since it does not read fast enough. This takes the socket's lock.
+    pub fn is_peer_full(&self) -> bool {
+        // `struct tcp_info`, with `tcpi_snd_mss`, as far as `tcpi_snd_wnd`.
+        getsockopt(&self.stream, TcpInfoWords)
+            .is_ok_and(|[_, _, _, _, segment, .., window]| window < segment)
+    }
+
     /// From now on has TCP ask the peer's kernel every second, with no backoff, while the socket holds nothing.
     /// Gives the time since that kernel last acknowledged anything.
     pub fn probe_peer(&self) -> io::Result<Duration> {
@@ -301,6 +308,18 @@ mod tests {
         let after = socket.traffic();
         assert_eq!(after.delivered - before.delivered, 700);
         assert_eq!(after.received - before.received, 300);
+    }
+
+    #[test]
+    fn a_peer_that_does_not_read_is_seen_to_be_full() {
+        let (socket, _peer) = pair();
+        assert!(!socket.is_peer_full());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !socket.is_peer_full() {
+            assert!(Instant::now() < deadline);
+            _ = socket
+                .write(&[IoSlice::new(&[0; 4096])], Wait::Each(Some(Duration::from_millis(1))));
+        }
     }
 
     #[test]

@@ -40,6 +40,8 @@ pub struct Connections {
     /// Set when a worker has parked because no stream had room. The flag says whether its batch is
     /// a retransmission.
     unserved: Option<bool>,
+    /// The size of the frames that workers are making, which the window counts as in flight.
+    leased_bytes: usize,
     sockets: BTreeMap<StreamId, Socket>,
 }
 
@@ -58,13 +60,14 @@ pub struct Lease {
     pub stream: StreamId,
     pub sender: Sender,
     pub is_bulk: bool,
+    bytes: usize,
 }
 
 /// How full the send buffers of the usable streams are.
 #[derive(Clone, Copy, Default)]
 pub struct Backpressure {
     pub streams: usize,
-    /// Those that hold a frame or more that TCP has yet to send.
+    /// Those that hold a frame or more that TCP has yet to send, or that the window keeps idle.
     pub full: usize,
     /// Those that have room and no worker.
     pub free: usize,
@@ -86,7 +89,9 @@ impl Backpressure {
 
 impl Machine {
     pub fn new(source: Source) -> Result<Arc<Self>, Error> {
-        let connections = Connections { source, unserved: None, sockets: BTreeMap::new() }.into();
+        let connections =
+            Connections { source, unserved: None, leased_bytes: 0, sockets: BTreeMap::new() }
+                .into();
         let poller = Poller::new().map_err(net::Error::from)?;
         Ok(Arc::new(Self { poller, doubts_answers: false.into(), connections }))
     }
@@ -103,8 +108,7 @@ impl Machine {
     pub fn await_empty_sockets(&self, min_rtt: Duration, stuck: &mut StuckSockets) {
         let mut emptying = Emptying::new(min_rtt, stuck, Instant::now());
         loop {
-            let sockets =
-                Vec::from_iter(self.lock().sockets.iter().map(|(&id, it)| (id, it.sender.clone())));
+            let sockets = self.lock().senders();
             let fills = sockets.into_iter().map(|(id, sender)| Fill {
                 id,
                 held: sender.queues().unacknowledged,
@@ -165,8 +169,8 @@ impl Connections {
         self.sender(self.source.pool()?.control())
     }
 
-    pub fn senders(&self) -> Vec<Sender> {
-        self.sockets.values().map(|socket| socket.sender.clone()).collect()
+    pub fn senders(&self) -> Vec<(StreamId, Sender)> {
+        self.sockets.iter().map(|(&id, socket)| (id, socket.sender.clone())).collect()
     }
 
     /// Leases the stream with the shortest queue, among those that have room and the fewest workers.
@@ -175,10 +179,12 @@ impl Connections {
         &mut self,
         is_retransmission: bool,
         may_share: bool,
+        bytes: usize,
         now: Instant,
     ) -> (Option<Lease>, Backpressure) {
         let Some(pool) = self.source.pool() else { return Default::default() };
-        let carriers = pool.carriers(is_retransmission, now);
+        let all = pool.carriers(is_retransmission, now);
+        let carriers = pool.within_window(all.clone(), is_retransmission, self.leased_bytes);
         let leases = |id: &StreamId| {
             let most = if may_share && pool.is_proven_bulk(*id) { MAX_LEASES } else { 1 };
             self.sockets.get(id).filter(|it| it.has_room && it.leases < most).map(|it| it.leases)
@@ -191,12 +197,20 @@ impl Connections {
         let lease = stream.map(|stream| {
             let socket = self.sockets.get_mut(&stream).expect("it is free");
             socket.leases += 1;
-            Lease { stream, sender: socket.sender.clone(), is_bulk: pool.is_bulk(stream) }
+            self.leased_bytes += bytes;
+            Lease { stream, sender: socket.sender.clone(), is_bulk: pool.is_bulk(stream), bytes }
         });
         let sockets = carriers.iter().filter_map(|id| self.sockets.get(id));
         let full = sockets.filter(|socket| !socket.has_room && socket.leases == 0).count();
+        // A window that the frames being made fill is no sign of a full network.
+        let admitted = if carriers.len() < all.len() {
+            pool.within_window(all.clone(), is_retransmission, 0).len()
+        } else {
+            all.len()
+        };
+        let full = full + all.len().saturating_sub(admitted);
         let free = self.free(&carriers).count();
-        (lease, Backpressure { streams: carriers.len(), full, free, has_more })
+        (lease, Backpressure { streams: all.len(), full, free, has_more })
     }
 
     /// A frame of `bytes` is about to be written. Says whether its stream may still carry it.
@@ -206,6 +220,7 @@ impl Connections {
     }
 
     pub fn release(&mut self, lease: &Lease, has_room: bool) {
+        self.leased_bytes -= lease.bytes;
         if let Some(socket) = self.sockets.get_mut(&lease.stream) {
             socket.leases -= 1;
             socket.has_room |= has_room;
@@ -236,7 +251,9 @@ impl Connections {
         let Some((is_retransmission, pool)) = self.unserved.zip(self.source.pool()) else {
             return false;
         };
-        let has_stream = self.free(&pool.carriers(is_retransmission, now)).next().is_some();
+        let carriers = pool.carriers(is_retransmission, now);
+        let carriers = pool.within_window(carriers, is_retransmission, self.leased_bytes);
+        let has_stream = self.free(&carriers).next().is_some();
         self.unserved.take_if(|_| has_stream).is_some()
     }
 

@@ -25,15 +25,15 @@ use parking_lot::Mutex;
 
 use super::buffer_pool::{BufferPool, Buffers};
 use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
-use super::connections::{self, Backpressure, Lease, Machine};
+use super::connections::{self, Backpressure, Connections, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
 use crate::Error;
+use crate::link::SocketQueues;
 use crate::worker_pool::{Core, Job};
+use decant_core::source::{SHORT_FRAME_BYTES, Window};
 use decant_core::timeout::TICK;
 
-/// Shorter frames would cost more in system calls than they save in page-fault latency.
-const MIN_FRAME_BYTES: usize = 32 << 10;
 const LARGE_FRAME_BYTES: usize = MAX_LARGE_DATA_PAGES as usize * PAGE_BYTES;
 
 /// Below this many bytes a second, hashing every page takes under a tenth of a core.
@@ -62,6 +62,8 @@ pub struct Workers {
     /// How many workers have a frame in hand. Each looks for another task afterwards.
     senders: AtomicUsize,
     waiting_frames: AtomicUsize,
+    /// The congestion window, as last read.
+    window: Mutex<Window>,
     /// A moving average over recent pages, after zero pages are left out and the rest are encoded.
     wire_bytes_per_page: AtomicUsize,
 }
@@ -86,6 +88,7 @@ impl Workers {
             buffer_pool: BufferPool::shared(),
             senders: 0.into(),
             waiting_frames: 0.into(),
+            window: Mutex::default(),
             wire_bytes_per_page: PAGE_BYTES.into(),
         }
     }
@@ -123,8 +126,22 @@ impl Workers {
             connections.senders(),
             connections.source.pool().map_or(0, |pool| pool.bytes_in_flight()),
         );
+        let is_slow = connections.source.pool().is_some_and(|pool| pool.has_slow_batch());
+        self.read_window(&connections);
         drop(connections);
-        let (flow, queues) = (&self.dialer.flow, connections::socket_queues(&senders));
+        let readings = Vec::from_iter(
+            senders
+                .iter()
+                .map(|(id, sender)| (*id, sender.queues(), is_slow && sender.is_peer_full())),
+        );
+        let (flow, mut queues) = (&self.dialer.flow, SocketQueues::default());
+        let mut connections = self.machine.lock();
+        for (id, reading, is_peer_full) in readings {
+            let undelivered = if is_peer_full { 0 } else { reading.unacknowledged };
+            connections.source.on_undelivered(id, undelivered);
+            queues = queues + reading;
+        }
+        drop(connections);
         let relayed = connections::socket_queues(&self.dialer.relayed.senders());
         flow.on_socket_queues(queues + relayed);
         // TCP has delivered these bytes, and the destination has yet to place them. Even one that
@@ -132,6 +149,11 @@ impl Workers {
         let delivered = in_flight.saturating_sub(queues.unacknowledged);
         let queued = delivered.saturating_sub(senders.len() * self.frame_bytes() / 2);
         *self.destination_queue.lock() = flow.time_for(queued);
+    }
+
+    fn read_window(&self, connections: &Connections) {
+        *self.window.lock() =
+            connections.source.pool().map(|pool| pool.window()).unwrap_or_default();
     }
 
     /// Has the pool work for this session, until that has ended and no worker is left in it.
@@ -145,7 +167,9 @@ impl Workers {
         let frame_bytes = self.frame_bytes();
         // Batches are cut well before they are read. Where zeros give way to data, every stream takes
         // one whose pages do not shrink. On a slow link all would time out, and their copies flood it.
-        let most_pages = self.dialer.flow.bearable_frame_bytes().max(frame_bytes) / PAGE_BYTES;
+        // What the path bears may be an earlier move's finding, and the window is this one's.
+        let bearable = self.window.lock().frame_bytes(self.dialer.flow.bearable_frame_bytes());
+        let most_pages = bearable.max(frame_bytes) / PAGE_BYTES;
         let batch_pages = most_pages.min(frame_bytes / self.wire_bytes_per_page.load(Relaxed));
         match self.outbox().next_task(narrow(batch_pages.min(MAX_DATA_PAGES as usize))) {
             Some(Task::Scan(chunks)) => self.outbox().scan(&chunks),
@@ -184,7 +208,8 @@ impl Workers {
             return false;
         }
         let (lease, backpressure) =
-            connections.lease(is_retransmission, is_compressing, Instant::now());
+            connections.lease(is_retransmission, is_compressing, frame_bytes, Instant::now());
+        self.read_window(&connections);
         drop(connections);
         self.set_sockets_full(backpressure.is_full());
         let Some(lease) = lease else { return false };
@@ -193,7 +218,7 @@ impl Workers {
             if has_more && backpressure.is_starving() {
                 self.wake_another();
             }
-            lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(MIN_FRAME_BYTES));
+            lease.sender.limit_unsent((frame_bytes + 1).next_multiple_of(SHORT_FRAME_BYTES));
             self.senders.fetch_add(1, Relaxed);
             let mut buffers = self.buffer_pool.take();
             self.send(core, &lease, backpressure, id, &batch, &mut buffers);
@@ -337,9 +362,10 @@ impl Workers {
 
     fn frame_bytes(&self) -> usize {
         let is_forced = self.dialer.host.forces_large_frames.load(Relaxed);
-        match if is_forced { LARGE_FRAME_BYTES } else { self.dialer.flow.frame_bytes() } {
+        let bytes = self.window.lock().frame_bytes(self.dialer.flow.frame_bytes());
+        match if is_forced { LARGE_FRAME_BYTES } else { bytes } {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
-            bytes => bytes.clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES),
+            bytes => bytes.min(MAX_FRAME_BYTES),
         }
     }
 

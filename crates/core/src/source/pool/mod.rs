@@ -1,6 +1,8 @@
 //! One session's connections: which can be trusted, which carries what, and when to dial another.
 //! No I/O: events and the time go in, and [`Action`]s come out.
 //!
+//! - One [congestion window](window) bounds what all connections have in flight, so that a slow link
+//!   stalls none. It narrows only once the network itself has kept a batch for long.
 //! - A connection *stalls* when its oldest batch or its ping times out. Its batches are
 //!   retransmitted elsewhere, and it gets no more until it answers a ping. That ping queues behind
 //!   the stuck frames, so the pong shows that they got through.
@@ -16,13 +18,16 @@
 //! Silence closes no connection, since a silent one may be the last that can carry pages. Only a full
 //! session closes one, to make room for a replacement that has opened.
 
+mod window;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use decant_protocol::handshake::Lane;
-use decant_protocol::{BatchId, StreamId};
+use decant_protocol::{BatchId, PAGE_BYTES, StreamId};
 use decant_sabotage::Sabotage;
 
+pub use self::window::{SHORT_FRAME_BYTES, Window};
 use crate::timeout::MAX_TICK_GAP;
 use crate::{LARGE_FRAME_BYTES, MAX_CONNECTIONS};
 
@@ -51,6 +56,12 @@ const CRAWL: Duration = Duration::from_millis(100);
 /// A stream's latest latency fades this many times slower than the clock runs. So one that met a queue
 /// is tried again, but seldom enough to add little to it (journal/bonds.md).
 const LATENCY_FADING: u32 = 16;
+
+/// For this long after the network has kept a batch for [`MIN_BATCH_TIMEOUT`], the path counts as slow.
+const SLOW_PATH_MEMORY: Duration = Duration::from_secs(10);
+
+/// For this long after a late batch the path counts as congested.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(3);
 
 const MIN_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(400);
@@ -120,10 +131,16 @@ pub struct Pool {
     /// The latest dial showed that the destination no longer has this session.
     is_refused: bool,
     in_flight: BTreeMap<BatchId, InFlight>,
+    window: Window,
     /// How long the latest acknowledgement took, and the running median of those times.
     latest_latency: Duration,
     median_latency: Duration,
     min_rtt: Duration,
+    latest_rtt: Duration,
+    /// Until then the path counts as slow. On any other the window only grows.
+    slow_until: Instant,
+    /// A trusted connection has been late in the network, so until then the window lets the path's queue drain.
+    congested_until: Instant,
     acked_at: Instant,
     /// When a batch was last acknowledged, or TCP was seen to deliver part of one.
     moved_at: Instant,
@@ -149,6 +166,12 @@ struct Member {
     is_stalled: bool,
     /// Its batches that have been neither acknowledged nor retransmitted, oldest first.
     batches: VecDeque<BatchId>,
+    /// The size of `batches` on the wire.
+    bytes: usize,
+    /// The bytes in its socket that wait for the network, as last read.
+    undelivered_bytes: usize,
+    /// When its oldest batch was last seen not to be among those.
+    clear_at: Instant,
     /// When the first of `batches` became the oldest.
     waiting_since: Instant,
     /// Its `batches` have been sent on another connection too.
@@ -204,6 +227,9 @@ impl Member {
             is_proven: !is_on_probation,
             is_stalled: false,
             batches: VecDeque::new(),
+            bytes: 0,
+            undelivered_bytes: 0,
+            clear_at: now,
             waiting_since: now,
             is_hedged: false,
             has_turned_slow: false,
@@ -257,9 +283,13 @@ impl Pool {
             control_down_since: None,
             is_refused: false,
             in_flight: BTreeMap::new(),
+            window: Window::default(),
             latest_latency: setup,
             median_latency: MIN_STRAGGLER / 4,
             min_rtt: setup,
+            latest_rtt: setup,
+            slow_until: now,
+            congested_until: now,
             acked_at: now,
             moved_at: now,
             is_searching: false,
@@ -287,8 +317,16 @@ impl Pool {
 
     /// Runs the timers. Call it at least as often as the control connection is to be pinged.
     pub(super) fn on_tick(&mut self, ping_interval: Duration, now: Instant) {
-        if now - std::mem::replace(&mut self.ticked_at, now) > MAX_TICK_GAP {
+        let gap = now - std::mem::replace(&mut self.ticked_at, now);
+        if gap > MAX_TICK_GAP {
             self.thawed_at = now;
+        }
+        self.watch_network(now);
+        if now < self.slow_until && gap <= MAX_TICK_GAP {
+            // Unless batches time out, a queue is borne: others' traffic may keep it, and would starve the move.
+            let is_congested = now < self.congested_until;
+            let rtt = if is_congested { self.min_rtt } else { self.latest_rtt };
+            self.window.on_waited(gap.mul_f64(self.undelivered_share()), rtt, is_congested);
         }
         self.fetch_failed_at = self.stalled_urgent.map(|_| now).or(self.fetch_failed_at);
         if let Some(id) = self.stalled_urgent.take().filter(|id| self.open.contains_key(id)) {
@@ -308,8 +346,17 @@ impl Pool {
         for id in Vec::from_iter(self.open.keys().copied()) {
             let member = &self.open[&id];
             let waited = |since: Instant| now - since.max(self.thawed_at);
+            // If TCP delivers and no connection does better, the path is slow, and precopy can wait for it.
+            let may_wait = self.guest == Guest::Running && self.is_only_slow(member, now);
+            if may_wait
+                && !member.batches.is_empty()
+                && waited(member.waiting_since) > MIN_BATCH_TIMEOUT
+            {
+                self.congested_until = now + CONGESTION_MEMORY;
+            }
+            let timeout = if may_wait { MAX_BATCH_TIMEOUT } else { batch_timeout };
             let is_batch_late =
-                !member.batches.is_empty() && waited(member.waiting_since) > batch_timeout;
+                !member.batches.is_empty() && waited(member.waiting_since) > timeout;
             let is_batch_late = is_batch_late
                 && !(Sabotage::RetransmitsOnUrgent.is_on() && member.lane == Lane::Urgent);
             // The ping is queued behind the device state, which may only be slow. However slow the batches
@@ -346,6 +393,23 @@ impl Pool {
             self.hedge(now);
         }
         self.dial_what_is_missing(now);
+    }
+
+    /// Tells a slow path from a host that is short of processor time. Batches are late on both, but such a
+    /// host's kernel takes them at once, or else closes TCP's window. On a path that is cut, nothing moves.
+    fn watch_network(&mut self, now: Instant) {
+        for member in self.open.values_mut() {
+            let oldest = member.batches.front().and_then(|id| self.in_flight.get(id));
+            match oldest.filter(|it| member.undelivered_bytes > member.bytes - it.bytes) {
+                Some(it) => {
+                    let since = it.sent_at.max(member.clear_at).max(self.thawed_at);
+                    if now - since >= MIN_BATCH_TIMEOUT && self.moved_at > since + CRAWL {
+                        self.slow_until = now + SLOW_PATH_MEMORY;
+                    }
+                }
+                None => member.clear_at = now,
+            }
+        }
     }
 
     /// Each late acknowledgement restarts a stream's timeout, and lengthens it. So one that turns slow would
@@ -415,6 +479,10 @@ impl Pool {
         self.moved_at = now;
     }
 
+    pub(super) fn on_undelivered(&mut self, id: StreamId, bytes: usize) {
+        self.open.entry(id).and_modify(|member| member.undelivered_bytes = bytes);
+    }
+
     pub(super) fn restart_ping_timeout(&mut self, id: StreamId, now: Instant) {
         self.open.entry(id).and_modify(|member| member.pong_awaited_since = now);
     }
@@ -462,6 +530,7 @@ impl Pool {
             member.waiting_since = now;
         }
         member.batches.push_back(id);
+        member.bytes += bytes;
         member.is_hedged = false;
         self.in_flight.insert(id, InFlight { stream, bytes, sent_at: now });
         true
@@ -471,7 +540,9 @@ impl Pool {
     pub(super) fn on_ack(&mut self, id: BatchId, now: Instant) -> Option<usize> {
         let InFlight { stream, bytes, sent_at } = self.in_flight.remove(&id)?;
         let latency = now - sent_at;
-        (self.acked_at, self.moved_at, self.is_searching) = (now, now, false);
+        (self.acked_at, self.moved_at) = (now, now);
+        let ends_search = std::mem::take(&mut self.is_searching) && bytes >= PAGE_BYTES;
+        self.window.on_ack(bytes);
         let is_no_help = stream == self.control && self.crawl().is_some_and(|it| 4 * latency > it);
         let is_straggler = latency > self.straggler_latency() || is_no_help;
         // Steps of one size up and down find the median, whatever the stragglers take.
@@ -483,7 +554,10 @@ impl Pool {
         if member.batches.front() == Some(&id) {
             member.waiting_since = now;
         }
-        member.batches.retain(|&batch| batch != id);
+        if let Some(index) = member.batches.iter().position(|&batch| batch == id) {
+            member.batches.remove(index);
+            member.bytes -= bytes;
+        }
         (member.latency, member.delivered_at) = (latency, now);
         member.is_proven |= bytes >= LARGE_FRAME_BYTES;
         if latency <= CRAWL {
@@ -493,7 +567,8 @@ impl Pool {
             // A slow stream that kept getting work would hold up the end of every round.
             member.resting_until = member.resting_until.max(now + 20 * latency);
         }
-        if !member.is_stalled && std::mem::take(&mut member.is_on_probation) {
+        // A late batch proves a replacement only if no other connection has delivered one.
+        if (!member.is_stalled || ends_search) && std::mem::take(&mut member.is_on_probation) {
             let lane = member.lane;
             *self.redial(lane) = Backoff::new(now);
         }
@@ -514,6 +589,9 @@ impl Pool {
         }
         let (rtt, is_trusted) = (now - member.pinged_at?, member.is_trusted());
         self.min_rtt = self.min_rtt.min(rtt);
+        if id == self.control {
+            self.latest_rtt = rtt.min(PING_TIMEOUT / 2).max(self.min_rtt);
+        }
         if self.control_down_since.is_none() {
             return (id == self.control).then_some(rtt);
         }
@@ -543,11 +621,15 @@ impl Pool {
         if Sabotage::TimeoutCloses.is_on() && id != self.control {
             return self.close(id, now);
         }
+        let is_only_slow = self.is_only_slow(&self.open[&id], now);
         let member = self.open.get_mut(&id).expect("it is open");
         if !std::mem::take(&mut member.batches).is_empty() {
-            member.is_ping_stale = member.is_pong_due;
+            (member.bytes, member.is_ping_stale) = (0, member.is_pong_due);
             self.actions.push_back(Action::Retransmit(id));
-            if self.acked_at <= member.waiting_since {
+            if is_only_slow {
+                // The path is only slow, and a search would slow it more. The timeout doubles instead.
+                self.latest_latency = self.latest_latency.max((now - member.waiting_since) / 2);
+            } else if self.acked_at <= member.waiting_since {
                 // The latest latency may have spanned an outage, and must not slow the search.
                 self.latest_latency = self.latest_latency.min(self.median_latency);
                 self.is_searching = true;
@@ -557,7 +639,8 @@ impl Pool {
             return;
         }
         match (member.is_on_probation, member.lane) {
-            (false, _) => {}
+            (false, _) if member.undelivered_bytes == 0 => {}
+            (false, _) => self.congested_until = now + CONGESTION_MEMORY,
             (true, Lane::Urgent) => self.urgent_redial.on_failure(MAX_URGENT_REDIAL, now),
             (true, _) => self.bulk_redial.on_failure(MAX_REDIAL, now),
         }
@@ -663,6 +746,13 @@ impl Pool {
         self.in_flight.values().map(|batch| batch.bytes).sum()
     }
 
+    /// Whether a batch has waited for so long that it matters what for.
+    pub fn has_slow_batch(&self) -> bool {
+        let mut oldest =
+            self.open.values().filter_map(|it| self.in_flight.get(it.batches.front()?));
+        oldest.any(|it| self.ticked_at > it.sent_at + CRAWL)
+    }
+
     /// Whether a connection carries only batches, so that no fault or ping waits behind one.
     pub fn is_bulk(&self, id: StreamId) -> bool {
         id != self.control && self.open.get(&id).is_some_and(|it| it.lane != Lane::Urgent)
@@ -680,14 +770,21 @@ impl Pool {
 
     /// Whether it matters that TCP delivers a connection's frames, since no acknowledgement shows it.
     pub(super) fn is_watched(&self, id: StreamId) -> bool {
-        let is_quiet = self.guest == Guest::Waiting && self.ticked_at > self.acked_at + CRAWL;
-        self.is_stalled(id) || is_quiet && self.batches_in_flight(id) > 0
+        let is_quiet = |it: &Member| {
+            !it.batches.is_empty() && self.ticked_at > self.acked_at.max(it.waiting_since) + CRAWL
+        };
+        self.is_stalled(id) || self.open.get(&id).is_some_and(is_quiet)
     }
 
     /// Whether the answer to a fetch may get stuck even on a connection that was dialled as an urgent one.
     pub fn doubts_answers(&self, now: Instant) -> bool {
+        // With no other connection, the answer's copy would only follow it on the same one.
+        let has_other = || self.open.iter().any(|(&id, it)| id != self.control && it.is_trusted());
         self.fetch_failed_at.is_some_and(|at| now - at < 2 * MAX_URGENT_REDIAL)
-            || self.open.get(&self.control).is_some_and(|it| it.lane == Lane::Urgent)
+            || self.open.get(&self.control).is_some_and(|it| {
+                it.lane == Lane::Urgent
+                    && (now - it.delivered_at > MIN_BATCH_TIMEOUT || has_other())
+            })
     }
 
     /// The bulk streams that another move could take over: those that work, and on which the destination
@@ -726,7 +823,50 @@ impl Pool {
         !self.is_control_up() && (self.is_refused || self.is_empty())
     }
 
-    /// The connections that may take a batch now.
+    /// How many bytes may be in flight, on all connections together.
+    pub fn window(&self) -> Window {
+        self.window
+    }
+
+    /// Those of the [`carriers`](Self::carriers) that the window lets take a batch, while frames of
+    /// `unsent_bytes` are being made for others.
+    pub fn within_window(
+        &self,
+        mut carriers: Vec<StreamId>,
+        is_retransmission: bool,
+        unsent_bytes: usize,
+    ) -> Vec<StreamId> {
+        // TCP limits a single connection by itself.
+        let is_proven = |id: &&StreamId| self.open.get(id).is_some_and(|it| !it.is_on_probation);
+        let mut proven = carriers.iter().filter(is_proven);
+        let sole = proven.next().copied().filter(|_| proven.next().is_none());
+        // A batch that is stuck on a replacement while others get through takes nothing of the link.
+        let is_stuck = |it: &Member| it.is_on_probation && it.waiting_since < self.acked_at;
+        let counted = self.open.values().filter(|it| !is_stuck(it));
+        let (batches, bytes) = counted
+            .fold((usize::from(unsent_bytes > 0), unsent_bytes), |(batches, bytes), it| {
+                (batches + it.batches.len(), bytes + it.bytes)
+            });
+        if self.window.has_room(batches, bytes) || is_retransmission && self.is_searching {
+            return carriers;
+        }
+        // Slow connections may have filled the window. So one batch more may go on each that was quick,
+        // and on one at a time that has yet to be measured. A search or a late batch tries any.
+        let is_probing = self.open.values().any(|it| it.latency.is_zero() && it.bytes > 0);
+        carriers.retain(|id| {
+            let is_promising = |it: &Member| match it.latency.is_zero() {
+                _ if self.is_searching || is_retransmission => true,
+                true => !is_probing,
+                false => it.latency <= MIN_STRAGGLER + self.min_rtt,
+            };
+            Some(*id) == sole
+                || unsent_bytes == 0
+                    && self.open.get(id).is_some_and(|it| it.bytes == 0 && is_promising(it))
+        });
+        carriers
+    }
+
+    /// The connections that may take a batch now, if the window has room.
     pub fn carriers(&self, is_retransmission: bool, now: Instant) -> Vec<StreamId> {
         if is_retransmission && Sabotage::RetransmitsOnUrgent.is_on() {
             return Vec::from_iter(self.urgent);
@@ -811,6 +951,20 @@ impl Pool {
             .into_iter()
             .chain(urgent)
             .any(|it| it.latency < MIN_BATCH_TIMEOUT)
+    }
+
+    /// The share of the bytes in flight that wait for the network. The rest wait for a host that is short of
+    /// processor time, which a narrow window and its short frames would only slow more.
+    fn undelivered_share(&self) -> f64 {
+        let sum = |bytes: fn(&Member) -> usize| self.open.values().map(bytes).sum::<usize>() as f64;
+        sum(|it| it.bytes.min(it.undelivered_bytes)) / sum(|it| it.bytes).max(1.0)
+    }
+
+    /// Whether TCP is delivering a connection's oldest batch, and no other has been acknowledged meanwhile.
+    fn is_only_slow(&self, member: &Member, now: Instant) -> bool {
+        now < self.slow_until
+            && self.acked_at <= member.waiting_since
+            && member.drained_at.is_some_and(|at| now - at < MIN_BATCH_TIMEOUT)
     }
 
     fn straggler_latency(&self) -> Duration {

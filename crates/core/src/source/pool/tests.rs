@@ -469,3 +469,109 @@ fn a_late_acknowledgement_lengthens_a_waiting_guests_timeout_only_while_tcp_deli
         assert_eq!(rig.actions.contains(&Action::Retransmit(STREAM)), !is_delivering);
     }
 }
+
+/// Sixteen streams share a link of so many bytes in 10 ms, for a minute. Each socket takes three frames.
+/// Gives the share of the link that was used, and how many connections were replaced.
+fn on_a_slow_link(bytes_per_tick: usize) -> (f64, usize) {
+    const TICKS: usize = 6000;
+    let mut rig = Rig::with_streams(16);
+    let mut sockets = BTreeMap::<StreamId, VecDeque<(BatchId, usize)>>::new();
+    let mut busy_ticks = 0;
+    for _ in 0..TICKS {
+        loop {
+            let carriers = rig.pool.within_window(rig.carriers(false), false, 0).into_iter();
+            let free = carriers.filter(|id| sockets.get(id).is_none_or(|it| it.len() < 3));
+            let Some(id) = rig.pool.least_queued(free, rig.now) else { break };
+            rig.last_batch.0 += 1;
+            // An earlier move has left a rate that calls for the largest frames.
+            let bytes = rig.pool.window().frame_bytes(1 << 20);
+            rig.pool.on_sent(id, rig.last_batch, bytes, rig.now);
+            sockets.entry(id).or_default().push_back((rig.last_batch, bytes));
+        }
+        busy_ticks += usize::from(!sockets.is_empty());
+        let share = bytes_per_tick / sockets.len().max(1);
+        for (&id, frames) in &mut sockets {
+            frames[0].1 = frames[0].1.saturating_sub(share);
+            if rig.pool.is_watched(id) {
+                rig.pool.on_draining(id, rig.now);
+            }
+            if frames[0].1 == 0 {
+                rig.pool.on_ack(frames.pop_front().unwrap().0, rig.now);
+            }
+            rig.pool.on_undelivered(id, frames.iter().map(|it| it.1).sum());
+        }
+        sockets.retain(|_, frames| !frames.is_empty());
+        for id in Vec::from_iter(rig.pool.open.keys().copied()) {
+            if !sockets.contains_key(&id) {
+                rig.pool.on_pong(id, rig.now);
+            }
+        }
+        rig.run(10);
+    }
+    (busy_ticks as f64 / TICKS as f64, (rig.pool.next_id.0 - rig.pool.first_replacement.0) as usize)
+}
+
+#[test]
+fn a_link_that_is_slow_as_a_whole_is_kept_full_and_is_not_flooded_with_replacements() {
+    // From 0.5 to 20 Mbit/s.
+    for bytes_per_tick in [625, 1500, 6000, 25_000] {
+        let (used, replaced) = on_a_slow_link(bytes_per_tick);
+        assert!(used > 0.99 && replaced < 16, "{bytes_per_tick}: {used}, {replaced}");
+    }
+}
+
+#[test]
+fn the_window_opens_within_a_few_round_trips_and_closes_only_while_batches_wait() {
+    let mut rig = Rig::new();
+    for batch in (1..=8).map(BatchId) {
+        rig.pool.on_sent(STREAM, batch, rig.pool.window().bytes(), rig.now);
+        rig.pool.on_ack(batch, rig.now);
+    }
+    rig.run(5000);
+    assert!(rig.pool.window().bytes() > 32 << 20);
+    rig.send(STREAM);
+    rig.pool.on_undelivered(STREAM, usize::MAX);
+    for _ in 0..60 {
+        rig.pool.on_draining(STREAM, rig.now);
+        rig.run(10);
+    }
+    assert!(rig.pool.window().bytes() < 256 << 10);
+}
+
+#[test]
+fn a_destination_that_is_slow_to_place_what_tcp_has_delivered_does_not_narrow_the_window() {
+    let mut rig = Rig::new();
+    let before = rig.pool.window().bytes();
+    rig.pool.on_undelivered(STREAM, 0);
+    (0..10).for_each(|_| rig.deliver(STREAM, 250));
+    assert!(rig.pool.window().bytes() >= before);
+}
+
+#[test]
+fn nor_does_one_that_keeps_closing_tcps_window() {
+    let mut rig = Rig::new();
+    let before = rig.pool.window().bytes();
+    rig.deliver(STREAM, 250);
+    rig.send(STREAM);
+    for undelivered in [usize::MAX, usize::MAX, 0].repeat(3) {
+        rig.pool.on_undelivered(STREAM, undelivered);
+        rig.pool.on_draining(STREAM, rig.now);
+        rig.run(100);
+    }
+    assert!(rig.pool.window().bytes() >= before);
+}
+
+#[test]
+fn a_queue_that_other_traffic_keeps_on_a_fast_path_does_not_starve_the_session() {
+    let mut rig = Rig::new();
+    rig.answering.clear();
+    rig.pool.slow_until = rig.now + SLOW_PATH_MEMORY;
+    rig.pool.on_undelivered(STREAM, usize::MAX);
+    for batch in (1..30).map(BatchId) {
+        rig.pool.on_sent(STREAM, batch, rig.pool.window().bytes(), rig.now);
+        rig.run(200);
+        rig.pool.on_pong(CONTROL, rig.now);
+        rig.pool.on_ack(batch, rig.now);
+    }
+    assert!(rig.pool.window().bytes() > 32 << 20);
+}
