@@ -671,7 +671,12 @@ impl Pool {
         if !has_urgent && now >= self.urgent_redial.next && !self.is_loading {
             self.dial(|_| Lane::Urgent);
         }
-        if now >= self.bulk_redial.next {
+        // In a full session a new stream would take the place of one that has yet to fail, and may be the
+        // last that works.
+        let must_wait = self.open.len() >= MAX_CONNECTIONS
+            && self.is_control_up()
+            && self.bulk_streams().any(|(_, it)| it.is_on_probation && !it.is_stalled);
+        if now >= self.bulk_redial.next && !must_wait {
             let dialing = self.dialing.values().filter(|&&lane| lane != Lane::Urgent).count();
             let live = self.bulk_streams().filter(|(_, it)| !it.is_stalled).count();
             // If no other connection answers either, a new one is the quickest way to be heard.
@@ -853,9 +858,12 @@ impl Pool {
         // Slow connections may have filled the window. So one batch more may go on each that was quick,
         // and on one at a time that has yet to be measured. A search or a late batch tries any.
         let is_probing = self.open.values().any(|it| it.latency.is_zero() && it.bytes > 0);
+        let is_slow = self.ticked_at < self.slow_until;
         carriers.retain(|id| {
             let is_promising = |it: &Member| match it.latency.is_zero() {
                 _ if self.is_searching || is_retransmission => true,
+                // A full session closes those that have proved nothing, and this may be the last that works.
+                _ if it.is_on_probation && !is_slow => true,
                 true => !is_probing,
                 false => it.latency <= MIN_STRAGGLER + self.min_rtt,
             };

@@ -575,3 +575,24 @@ fn a_queue_that_other_traffic_keeps_on_a_fast_path_does_not_starve_the_session()
     }
     assert!(rig.pool.window().bytes() > 32 << 20);
 }
+
+#[test]
+fn a_full_session_dials_no_stream_while_a_replacement_has_yet_to_fail() {
+    let mut rig = Rig::with_streams(decant_api::Parameters::MAX_STREAMS);
+    let first = Vec::from_iter(rig.pool.bulk_streams().map(|(id, _)| id));
+    first.iter().for_each(|&id| rig.pool.stall(id, rig.now));
+    rig.run(10);
+    assert_eq!(rig.pool.open.len(), MAX_CONNECTIONS);
+    let replacements = rig.pool.bulk_streams().map(|(id, _)| id).filter(|id| !first.contains(id));
+    let replacements = Vec::from_iter(replacements);
+    rig.answering.extend(&replacements);
+    let next = rig.pool.next_id();
+    replacements[1..].iter().for_each(|&id| rig.pool.stall(id, rig.now));
+    rig.answering.retain(|id| !replacements[1..].contains(id));
+    rig.run(1000);
+    assert_eq!(rig.pool.next_id(), next, "a dial has the destination close one");
+    rig.answering.retain(|&id| id != replacements[0]);
+    rig.pool.stall(replacements[0], rig.now);
+    rig.run(1000);
+    assert!(rig.pool.next_id() > next);
+}
