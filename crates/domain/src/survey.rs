@@ -200,9 +200,10 @@ impl Survey {
             {
                 Activity::Incoming
             }
-            State::Paused(PauseReason::Migration) => {
-                Activity::Stopped("libvirt has paused it, for a migration that is not decant's")
-            }
+            // libvirt gives a tenant's suspend this reason too, once a move's job is open.
+            State::Paused(PauseReason::Migration) => Activity::Stopped(
+                "it was paused during a migration, by libvirt or by `virsh suspend`",
+            ),
             State::Paused(PauseReason::IoError) => Activity::Stopped(
                 "a disk request has failed; mend its storage, then say `virsh resume`",
             ),
