@@ -94,3 +94,18 @@ Both are read from the code, and were not provoked. A drain pays the sleep once,
 
 - **For the pause:** send the ROMs during precopy. Sending and loading the state is its largest step.
 - **For the drain:** see [where its link idles](a-drains-idle-time.md).
+
+## A scan after each move
+
+The end of each move made both agents look at all their other domains again, at a dozen calls each. Between the full scans, which still come every 5 s, they now look only at domains that are new, cannot move, or have had an event.
+Only a full scan counts as the host's word on a rival copy. Thirty idle domains of 128 MiB were drained in turn, by a debug build on a machine with a load of 70 to 110:
+
+| | libvirt's calls, all hosts | of which read XML | drain, s | longest pause, ms |
+| --- | --- | --- | --- | --- |
+| Every scan is full | 8,787, 8,625 | 2,724, 2,642 | 8.8, 7.6 | 335, 406 |
+| **Partial scans** | 7,021, 7,591 | 1,810, 1,848 | 8.7, 12.3 | 969, 883 |
+
+**It saves a sixth of the calls, and no time was shown.** The times are those of an overloaded machine, and the change has not been timed alone on a quiet one.
+The source still opens over 30 connections to libvirtd for each move, and waited about as long for those as for Confirm. Look there next.
+
+On a quiet machine, sixty small domains took 3.36 times the wire limit before this change. A profile, with tracing on, had the destinations use 70 CPU-seconds, half of it in libvirt and QEMU, which on their 8 cores is more than a ratio of 1.3 allows.
