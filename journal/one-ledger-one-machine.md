@@ -17,7 +17,7 @@ One simulator runs both. [The ledger](ledger.md) and [the set-up](one-set-up.md)
 
 The machine adds no call and no sync to the pause. These are the destination's, from the source's Suspend to its own Resume, by the agent's trace and `strace`:
 
-| | 4f8810de | now | the difference |
+| | 4f8810de | with the machine | the difference |
 | --- | --- | --- | --- |
 | Calls to libvirt | 9 | 11 | DS1's question, which is answered during the load, and the command that holds a watchdog back |
 | Syncs, with a shared disk | 0 | 0 | |
@@ -102,3 +102,33 @@ The fake hosts were made to play the lab's table of kills, 200 seeds a cell, and
 
 The fake's first table had lost guests in four more cells, and both causes were its own. It let a libvirtd restart between two calls of a microsecond each, which the seeds still do, and it was slow to tell a destination that it had all its pages.
 Only where the guest ends is compared, and not each call's answer.
+
+The whole suite then found one change that no model had. A source whose QEMU died in the handover kept its disks under their names until the destination answered, which can take 40 s, with only the start blocker before them.
+Recovery had come to skip every move in hand. It now takes that one step at once, as 4f8810de did.
+
+## The pause
+
+**It was not won back.** Three things left it: the source's `query-status` after its own stop, the destination's `query-version`, and the start of the helper and the connection, which now overlap the load. No gain shows.
+
+These are four runs of each build in turn of `bench drain --contents real`, on a quiet machine of 32 cores, with every call to libvirt logged in both. Later changes to the switchover are not in them.
+
+| | 4f8810de | 3d3e79b7 |
+| --- | --- | --- |
+| The drain, s | 7.48, 7.79, 9.08, 8.06 | 8.30, 8.49, 8.63, 8.56 |
+| The longest pause of twelve, ms | 58, 74, 60, 63 | 67, 59, 88, 80 |
+| The middle guest, from Suspend to Resume's reply, ms | 52, 61, 51, 54 | 53, 52, 57, 56 |
+
+Call by call, as the range of the four runs' medians, in ms:
+
+| part | 4f8810de | 3d3e79b7 |
+| --- | --- | --- |
+| Source: Suspend | 3.7 to 5.5 | 3.9 to 4.7 |
+| Source: its looks, and the vCPUs' statistics | 3.0 to 3.5 | 3.5 to 4.6 |
+| Source: saving the devices | 4.0 to 5.0 | 3.9 to 4.8 |
+| The last pages, the commit and the load, until Finish | 12.8 to 16.0 | 16.9 to 19.9 |
+| Destination: Finish | 9.4 to 12.1 | 8.3 to 10.2 |
+| Destination: its checks | 6.7 to 7.7 | 4.5 to 5.2 |
+| Destination: Resume | 2.9 to 3.8 | 2.8 to 4.1 |
+
+So the calls cost no more than they did, and the loss is in the stretch before Finish. That is also where the two worst guests spent 46 and 56 ms. DS1's question is answered in it, and the workers share the cores differently now. The trace cannot tell those apart, and no run was made with either taken out.
+The drain's 0.6 s were not traced. Sending the ROMs before the pause, which an old profile puts at 5 ms, was not built.

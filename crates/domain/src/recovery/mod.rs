@@ -123,8 +123,8 @@ impl Libvirt {
         }
     }
 
-    /// Clears up after every domain, unless a move `is_in_hand` by that name. With nothing to do, it asks
-    /// nothing of libvirt.
+    /// Clears up after every domain, but leaves nearly all to a move that `is_in_hand` by that name. With
+    /// nothing to do, it asks nothing of libvirt.
     pub fn tidy_all(&self, is_in_hand: impl Fn(&str) -> bool) {
         if !ledger::migration::retry() {
             return;
@@ -149,8 +149,16 @@ impl Libvirt {
                 None => _ = start_blocker::lower(name),
             }
         }
-        for (uuid, name) in names.into_iter().filter(|(_, name)| !is_in_hand(name)) {
-            self.tidy(&Domain { name, uuid });
+        for (uuid, name) in names {
+            let domain = Domain { name, uuid };
+            if !is_in_hand(&domain.name) {
+                self.tidy(&domain);
+                continue;
+            }
+            let _pass = PASSES.lock(uuid);
+            if let Err(error) = runner::set_disks_aside_early(self, &domain) {
+                tracing::warn!(vm = domain.name, %error, "cannot set its disks aside; trying again");
+            }
         }
         fleeting::remove_remains();
         let tidied = (OwnFiles::of_host().remove_partial_copies(Booking::is_written))

@@ -8,7 +8,7 @@ use crate::definition::{self, Stamp};
 use crate::destination::fleeting;
 use crate::guest_state::lacks_variables;
 use crate::ledger::outcomes::{self, Kind, Outcome};
-use crate::ledger::{self, Entry, Fate, Ledger};
+use crate::ledger::{self, Entry, Fate, Ledger, Stage};
 use crate::machine::recovery::{Definition, Seen, Step, is_idle, next};
 use crate::workarounds::tpm_placeholder::is_placeholder;
 use crate::{Libvirt, find_qemu, read_status, start_blocker};
@@ -39,6 +39,26 @@ pub(super) fn pass(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
         }
         ledger = ledger::read(domain.uuid)?;
         (last, seen) = (Some(step), runner.look(&ledger)?);
+    }
+    Ok(())
+}
+
+/// Takes only the first step of a pass, for a move whose QEMU has ended in its handover. That move may wait
+/// long for its destination's answer. The caller holds the same lock.
+pub(super) fn set_disks_aside_early(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
+    let ledger = ledger::read(domain.uuid)?;
+    // A caller's disks stay in place if its move completes.
+    let is_due = (ledger.departure.as_ref())
+        .is_some_and(|leaving| leaving.stage == Stage::HandedOver && !leaving.is_callers);
+    if !is_due || find_qemu(domain)?.is_some() {
+        return Ok(());
+    }
+    let mut runner = Runner { libvirt, connection: libvirt.connect()?, domain: domain.clone() };
+    let seen = runner.look(&ledger)?;
+    if next(None, &ledger, seen) == Some(Step::SetAsideDisks)
+        && let Some(entry) = runner.take(Step::SetAsideDisks, &ledger, seen)?
+    {
+        ledger::append(&runner.domain, entry)?;
     }
     Ok(())
 }
