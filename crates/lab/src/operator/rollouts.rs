@@ -24,6 +24,9 @@ pub struct Outcome {
     pub patched: usize,
     /// Hosts that did not come back, or whose turn never came.
     pub unpatched: Vec<String>,
+    /// Those of them that had been back in service, and then crashed.
+    #[serde(default)]
+    pub relapsed: Vec<String>,
     /// The latency of each status request, sorted.
     pub status_ms: Vec<f32>,
 }
@@ -61,16 +64,27 @@ impl Rollouts<'_> {
         }
         let (patched, others): (Vec<_>, _) =
             rollout.hosts.into_iter().partition(|it| it.stage == Stage::Patched);
+        let relapsed = others.iter().filter(|it| it.turn.back_ms.is_some());
+        let relapsed = relapsed.map(|it| it.name.clone()).collect();
         let unpatched = others.into_iter().map(|it| it.name).collect();
         status_ms.sort_by(f32::total_cmp);
-        Ok(Outcome { took_s: clock::now() - began, patched: patched.len(), unpatched, status_ms })
+        Ok(Outcome {
+            took_s: clock::now() - began,
+            patched: patched.len(),
+            unpatched,
+            relapsed,
+            status_ms,
+        })
     }
 
     /// Starts a rollout, after uncordoning the hosts that the last one gave up on.
     fn start(&self) -> Result<Rollout> {
         let (operator, deadline) = (self.operator, clock::now() + TIMEOUT);
         let patch_timeout_ms = (PATCH_TIMEOUT * 1e3) as u64;
-        let policy = Policy { max_failures: Some(1 << 30), patch_timeout_ms, ..Policy::default() };
+        // As many hosts go out as there is room for. By default a roomy fleet would have only a few.
+        let (max_unavailable, max_failures) = (Some(1 << 30), Some(1 << 30));
+        let policy =
+            Policy { max_unavailable, max_failures, patch_timeout_ms, ..Policy::default() };
         let start = StartRollout { hosts: Vec::new(), policy };
         loop {
             let hosts = operator.ask(async |api| api.hosts().await).unwrap_or_default();

@@ -97,10 +97,11 @@ fn a_run_outlasts_a_power_loss_and_a_new_disk_and_its_records_cannot_be_forged()
         assert!(output.status.success(), "{}", text(&output));
         let report: Value = serde_json::from_slice(&output.stdout).unwrap();
         let count = |key: &str| report[key].as_u64().unwrap();
-        assert!(
-            count("faults") >= 2 && count("patched") >= 4 && count("pages_swept") > 0,
-            "{report}"
-        );
+        // A host that loses its power just after its patch has rightly failed. No other may.
+        let relapsed: Vec<String> = serde_json::from_value(report["relapsed"].clone()).unwrap();
+        assert!(["", "h0", "h3", "h0h3", "h3h0"].contains(&&*relapsed.concat()), "{report}");
+        let patched = count("patched") + relapsed.len() as u64;
+        assert!(count("faults") >= 2 && patched >= 4 && count("pages_swept") > 0, "{report}");
         assert!(fs::read_to_string("record/timeline.txt").unwrap().contains(r#"Erased("h0")"#));
 
         for (from, to, violation) in [
