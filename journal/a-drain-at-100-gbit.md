@@ -1,7 +1,7 @@
 # Where a drain's time goes at 100 Gbit/s
 
 Twelve domains of random memory leave a host that has eight cores for the work. The link needs 2.03 s, and the aim was 1.8 times that, on 2.0 CPU-s a GiB. **Neither is met.**
-Every figure is from an idle Zen 3 under Linux 6.18, and every page was right.
+Unless it is marked, every figure is from an idle Zen 3 under Linux 6.18, and every page was right.
 
 ## The roofline
 
@@ -48,6 +48,28 @@ That is four passes on the source, and five on the destination. Half of the sour
 The bare copy took 2.15 s with it and 2.40 s without, at the same CPU time, in one run each. A quiet domain of 16 GiB took 3.22 s with it and 3.14 s without: the source is the limit there.
 
 [Kept streams](kept-streams.md#the-gain) help small VMs, and do not show in this drain.
+
+## Against the last release
+
+Commit 9c906960 against 4f8810de, in turn. A star marks a run in which the machine's own host was contended: its CPUs waited for over 100 s in all, and otherwise for under 2 s.
+
+| | | time, s | longest pause, ms | lost work, s | CPU-s a GiB |
+| --- | --- | --- | --- | --- | --- |
+| Twelve domains, 100 Gbit/s | 9c906960 | 8.27\*, 6.57, 6.50 | 117\*, 73, 64 | 0.92\*, 0.59, 0.50 | 3.17\*, 2.94, 2.94 |
+| | 4f8810de | 11.25\*, 12.87\*, 5.72 | 284\*, 222\*, 61 | 0.93\*, 1.72\*, 0.61 | 3.71\*, 3.99\*, 2.71 |
+| Twelve domains, 25 Gbit/s | 9c906960 | 9.96 | 73 | 0.42 | 2.69 |
+| | 4f8810de | 9.94 | 58 | 0.48 | 2.77 |
+| One quiet domain of 40 GiB, 100 Gbit/s | 9c906960 | 6.43 | 24 | 0.03 | 1.95 |
+| | 4f8810de | 5.80\* | 26\* | 0.03\* | 1.80\* |
+| | the bare copy | 4.65 | | | 1.63 |
+| `many-small` | 9c906960 | 3.80\*, 3.07, 2.72 | 28\*, 14, 11 | | 3.49\*, 3.30, 3.11 |
+| | 4f8810de | 3.93\*, 6.09\*, 3.16 | 20\*, 30\*, 14 | | 3.95\*, 4.73\*, 3.63 |
+
+**At 100 Gbit/s the new code seems 11 to 15% slower,** though that rests on one run of the old in each case. The cause is not known. The shared pool of workers and decryption in place both changed that path, and should be timed apart.
+
+- The quiet domain takes 1.38 times as long as the bare copy, and the aim was 1.15. The 0.8 s of set-up and end alone would make that 1.17.
+- At 25 Gbit/s the ratio is 1.22, and the aim was 1.12. Those 0.8 s and the 26.8 GB that are sent allow 1.15.
+- `many-small` has ratios of 1.53 and 1.72, and the aim was 1.3. That allows the source 1,780 CPU-ms a GiB on cores that never idle, and it uses about 2,000.
 
 ## What failed
 

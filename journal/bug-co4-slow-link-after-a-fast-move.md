@@ -6,6 +6,6 @@
 
 **Fix.** [A congestion window](congestion-window.md), which each session earns anew, and which bounds the size of its frames.
 
-**Test.** `a_link_that_is_slow_as_a_whole_is_kept_full_and_is_not_flooded_with_replacements` in `core/src/source/pool/tests.rs`. `outsider/slow-link-after-a-fast-move.py` has not run since the fix: it needs a move of 6 Gbit/s first, and the machine was too busy. Its `control` completed in 45 s at 4.9 Mbit/s, with no page sent twice.
+**Test.** `a_link_that_is_slow_as_a_whole_is_kept_full_and_is_not_flooded_with_replacements` in `core/src/source/pool/tests.rs`. `outsider/slow-link-after-a-fast-move.py` measures it: 24 MiB sent for a guest of 24 MiB, at 5.0 Mbit/s.
 
-**Still open.** That fix [was undone](congestion-window.md), with its unit tests. So was [a second](congestion-window.md#a-second-attempt-narrow-only-on-a-slow-path), with which the script passed three runs of three. The script is expected to fail.
+That fix was undone. [A second](congestion-window.md#the-second-attempt-comes-back) is in the product.

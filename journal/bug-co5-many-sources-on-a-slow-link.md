@@ -8,4 +8,4 @@
 
 **Test.** As for [CO4](bug-co4-slow-link-after-a-fast-move.md). `outsider/many-sources-on-a-slow-link.py` measures it: no failure, faults of 0.6 s, and 106 MiB.
 
-**Still open.** That fix [was undone](congestion-window.md), with its unit tests. So was [a second](congestion-window.md#a-second-attempt-narrow-only-on-a-slow-path), with which the script passed three runs of three. The script is expected to fail.
+That fix was undone. [A second](congestion-window.md#the-second-attempt-comes-back) is in the product.

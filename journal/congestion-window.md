@@ -1,6 +1,6 @@
 # One congestion window for all of a move's streams
 
-**It was undone,** and 285bde31 has its code. With it, moves in the emulated machine crawled: that of `sabotage::an_unarmed_chunk_…_on_debians_kernel` in three runs of three, once with 40 MB in 120 s, and both of `paging::` timed out.
+[The second attempt](#the-second-attempt-comes-back) is in the product. **The first was undone,** and 285bde31 has its code. With it, moves in the emulated machine crawled: that of `sabotage::an_unarmed_chunk_…_on_debians_kernel` in three runs of three, once with 40 MB in 120 s, and both of `paging::` timed out.
 Each run was on a busy machine, and one of `paging::` then failed in another way without it, so its guilt is not proven.
 We infer that a destination which is short of processor time closes TCP's window, so that its bytes count as waiting for the network. A next attempt must tell those two apart.
 
@@ -50,7 +50,19 @@ The bar was that the two tests of `paging::` be no slower. Each pair ran side by
 | Before the last condition; the two programs were built with unlike settings | 196, failed; 259, 265; 89, 96; 139, 134 | 234, 259; 116, 121; 96, 106; 202, 204 |
 | The final code, built alike | 286, 286; 218, failed; 226, 233 | 71, 76; 181, 182; 82, 87 |
 
-Moves no longer crawled. But the window was slower in 10 of the 12 pairs that ended, by a median of 4%, and both failures were on its side. So it stays out.
+Moves no longer crawled. But the window was slower in 10 of the 12 pairs that ended, by a median of 4%, and both failures were on its side. So it stayed out.
 Neither failure points at it: in one a connection timed out in the first move, and in the other the controller refused an order since the VM was on its way.
 
 We guess that the 4% is the start at 128 KiB, whose short frames a guest of 16 MiB hardly outgrows. Next, measure that on a quiet machine, with a first window of 1 MiB.
+
+## The second attempt comes back
+
+A move that never ends costs more than 4%. With the second attempt on the shared pool of workers, CO5's script ran twice at a load of about 100: no move failed, they took 71 and 75 s, and no fault took over 0.7 s. Without it, 2 of 16 failed, in 135 s.
+Both tests of `paging::` passed, once. In CO4's script, after a move at 27 Gbit/s, the next kept a link of 5 Mbit/s full and sent no page twice.
+
+**It may slow small moves.** On an idle Zen 3, `many-small` had ratios of 1.76 and 1.68 with it, and 1.72 and 1.53 without. In a third pair, on a contended machine, they were 3.44 and 2.13. Twelve domains at 100 Gbit/s took 6.20 s with it and 6.57 s without, once.
+A larger first window is still untried.
+
+**It showed an older livelock.** The simulator's story of the one working connection never ended. An outage had filled a session of 64 streams, and each further dial had the destination close a replacement that had proved nothing, at last the one that worked.
+Over more seeds that happened in 2 of 600 runs without the window, and in 31 of 800 with it. Now a full session dials no stream while a replacement has yet to fail, and the window holds no replacement back unless the path is slow. Then none of 800 runs hung.
+A new urgent connection can still take such a replacement's place.
