@@ -22,11 +22,13 @@ decant vm migrate web --to b & move=$!
 await 60 test -e "$W/started" || fail "the hook"
 lun="tgtadm --lld iscsi --tid 1 -m logicalunit --lun 1"
 [ "$1" != lun ] || on c sh -ec "truncate -s 64M /var/iscsi/web; $lun -o delete; $lun -o new -b /var/iscsi/web" || fail tgtadm
-v a blockresize web vda 64M & resize=$!
+v a blockresize web vda 64M >"$W/resize" 2>&1 & resize=$!
 await 60 eval "! kill -0 $resize || v a domjobinfo web | grep -q Unbounded" || fail "blockresize"
 # Long enough for a resize that nothing holds back. One that waits for the job fails either way.
 sleep 2; touch "$W/resized"; wait $move
 if ! wait $resize; then
+    # It waited for the move's job: in vain, or until the domain had gone.
+    grep -qE 'state change lock|domain is not running|Domain not found' "$W/resize" || fail "blockresize: $(cat "$W/resize")"
     runs a web || runs b web || bug "the guest does not run"
     fine "the resize was refused"
 fi
