@@ -32,7 +32,8 @@ But spread through the round that goes over to pages, they took the random guest
 The drain of twelve showed the same: its hot guest lost 0.3 s after its pause in place of 0.13. So that second counts as six. Rounds at a fifth of the pace still pay while they halve what is left, and the rule that paused a slowed guest as soon as its goal allowed is gone.
 What stays ends rounds that slow the guest and gain little.
 
-**The policy as it stands has been run only against its model,** unless [the results](../docs/results.md) have it.
+**As it stands** the random guest took 1.29 and 1.27, and lost 0.84 and 0.71 s, so **it has gained little or nothing.** Its sparse chunks still came due after the finish, in a round of 0.37 s at an eighth of its pace, which is 0.3 s of the loss.
+They should go in the last round before the finish, whatever their share. The rule that ends costly rounds fired in neither run, and the real guest was not timed again.
 
 ## Measuring the loss
 

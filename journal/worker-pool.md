@@ -65,7 +65,7 @@ What is left to try is a budget of CPU time in place of one of workers, since tw
 The first pool left a tenth of the cores idle, since a worker also waits for locks. It gave the move that had the link only two sets of buffers while another's frames waited. And a handover halved the cores until its move was over, where the pause is enough.
 A quarter of the backlog took 0.85 against 0.78 on mixed memory, so the thresholds stay.
 
-**So on eight cores the pool is no quicker than 4f8810de, and perhaps a tenth slower, and guests lose half the work.** It hashes 4.5 GB to [spare the hot guest](cost-of-precopy.md), which 4f8810de refused to do without idle cores.
+**So on eight cores the pool is no quicker than 4f8810de, and perhaps a tenth slower.** Four more runs in turn gave 1.02 to 1.06 against 0.92 to 1.12, and the same lost work in the middle, so the gain in that is not established either. It hashes 4.5 GB to [spare the hot guest](cost-of-precopy.md), which 4f8810de refused to do without idle cores.
 
 **The bar of 0.65 is out of this machine's reach.** It leaves 8 cores 4.6 s for 25 GiB, or 1.45 CPU-s a GiB, and the source takes 2.2. In a profile the codecs were 14% of its cores, reading 7%, hashing 2%, and idle 14%.
 Most of the rest is the socket's copy, AES, packets and interrupts: by our estimate 1.5 CPU-s for each GiB on the wire. So Least, Low and Medium all cost about the same in all, as the last three rows show. The floor is about 0.88, and only a cheaper byte on the wire lowers it.
