@@ -121,6 +121,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The findings against a9b7608](second-findings.md), and the test of each.
 - [The first release's seventeen findings](findings.md), and the test of each; [a VMM that resizes its RAM file](truncated-ram.md).
 - [Where the time goes](where-the-time-goes.md): a rollout of 400 machines, against its limit.
+- [A client's outage](a-clients-outage.md): why a busy TCP connection waits 200 ms, however short the pause.
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
 - [Four thousand real agents](four-thousand-agents.md): a zone on 24 machines, and the three wrong answers that stand-ins had not shown.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.

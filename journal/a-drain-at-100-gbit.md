@@ -67,6 +67,17 @@ Commit 9c906960 against 4f8810de, in turn. A star marks a run in which the machi
 
 **At 100 Gbit/s the new code seems 11 to 15% slower,** though that rests on one run of the old in each case. The cause is not known. The shared pool of workers and decryption in place both changed that path, and should be timed apart.
 
+A later series, with four builds in turn, did not bear that out. One more run of 4f8810de, the first on its machine, gave no result within 90 s.
+
+| build | time, s | CPU-s a GiB | lost work, s |
+| --- | --- | --- | --- |
+| 4f8810de | 6.36, 6.32 | 2.91, 2.87 | 0.87, 0.86 |
+| d0e448f2 | 6.18, 5.90, 6.20 | 2.73, 2.85, 2.92 | 0.47, 0.55, 0.41 |
+| effc2ee4, with the pool of workers | 6.36, 6.26, 6.54 | 2.89, 2.86, 2.98 | 0.52, 0.21, 0.33 |
+| 00a26c72, with the ledger, kept streams and decryption in place | 6.10, 6.34, 6.49 | 2.74, 2.85, 3.00 | 0.26, 0.48, 0.55 |
+
+So the pool costs about 4% here, in each of three turns, and the later changes together gain nothing that shows.
+
 - The quiet domain takes 1.38 times as long as the bare copy, and the aim was 1.15. The 0.8 s of set-up and end alone would make that 1.17.
 - At 25 Gbit/s the ratio is 1.22, and the aim was 1.12. Those 0.8 s and the 26.8 GB that are sent allow 1.15.
 - `many-small` has ratios of 1.53 and 1.72, and the aim was 1.3. That allows the source 1,780 CPU-ms a GiB on cores that never idle, and it uses about 2,000.

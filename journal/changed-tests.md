@@ -179,3 +179,6 @@ Five of 2,662 tests failed at 4df14a72, in 22 minutes, beside a soak. Someone wh
 
 The reader found the destination's simulator laxer than the exhaustive model that it had replaced, on needless doubt and on a guest that could stay. That model is back, as `machine/evidence_model.rs`.
 The files' soak does not check that `vm resolve` removes a held source's variables and keys.
+
+**`events/hard-reboot.sh`, in precopy,** raced its `virsh start` against the handover of the host that its `virsh destroy` had emptied. It won while the throttled link's queue delayed the controller by 2.5 s.
+The congestion window ended that queue, and the rollout then rightly said that a host which was handed over had VMs again. A `gate_hook` now holds the handover until the domain has moved, and the test also demands that handover.
