@@ -73,10 +73,10 @@ A later series, with four builds in turn, did not bear that out. One more run of
 | --- | --- | --- | --- |
 | 4f8810de | 6.36, 6.32 | 2.91, 2.87 | 0.87, 0.86 |
 | d0e448f2 | 6.18, 5.90, 6.20 | 2.73, 2.85, 2.92 | 0.47, 0.55, 0.41 |
-| effc2ee4, with the pool of workers | 6.36, 6.26, 6.54 | 2.89, 2.86, 2.98 | 0.52, 0.21, 0.33 |
+| effc2ee4, with the pool of workers and the source's machine | 6.36, 6.26, 6.54 | 2.89, 2.86, 2.98 | 0.52, 0.21, 0.33 |
 | 00a26c72, with the ledger, kept streams and decryption in place | 6.10, 6.34, 6.49 | 2.74, 2.85, 3.00 | 0.26, 0.48, 0.55 |
 
-So the pool costs about 4% here, in each of three turns, and the later changes together gain nothing that shows.
+So effc2ee4 takes about 4% longer than d0e448f2, and was behind in each turn. We suspect the pool. The later changes together gain nothing that shows.
 
 - The quiet domain takes 1.38 times as long as the bare copy, and the aim was 1.15. The 0.8 s of set-up and end alone would make that 1.17.
 - At 25 Gbit/s the ratio is 1.22, and the aim was 1.12. Those 0.8 s and the 26.8 GB that are sent allow 1.15.

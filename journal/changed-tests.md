@@ -182,3 +182,4 @@ The files' soak does not check that `vm resolve` removes a held source's variabl
 
 **`events/hard-reboot.sh`, in precopy,** raced its `virsh start` against the handover of the host that its `virsh destroy` had emptied. It won while the throttled link's queue delayed the controller by 2.5 s.
 The congestion window ended that queue, and the rollout then rightly said that a host which was handed over had VMs again. A `gate_hook` now holds the handover until the domain has moved, and the test also demands that handover.
+A second reader found it as strict. They found `a_run_outlasts_a_power_loss_…` slightly weaker since 2aec954a: it excuses any failure of the two hosts that it crashes, once they have been back, and not only one for that crash. That is not mended.
