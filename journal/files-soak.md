@@ -120,3 +120,9 @@ Debug builds, at a load of 60 to 130. The soak now counts the copies of a guest'
 | 041424e8, but for that commit's last change to the check; with the ledger and the one set-up | 8045, 29360, 30991, 35287, 763393, 861057, 922584, 952248: seven passed | 640 | In 8045's move 34, a restarted guest was [still refused for its old TPM's failure](bug-ss10-failed-tpm.md). |
 
 No write was lost, no key stayed, and no checkpoint broke. Both causes are fixed, each with a test of its own. The soak has not run since.
+
+## On the release build of 00a26c72
+
+Eight fresh seeds of 80 moves, at a load of 20 to 45. Five passed, and 637 of the 640 moves were right. No write was lost, and no key stayed.
+In the other three (205194's move 25, 92874's 38 and 998253's 43) the move was refused at its start, with "libvirt migrates no domain that has a block job". That is SO11, and was not traced.
+We suspect a stale survey: since fc63b9c3 the agent looks only at domains that have changed between full scans. That commit gained no time, so reverting it is the first thing to try.
