@@ -241,6 +241,7 @@ impl Agent {
             definitions: facts.definitions,
             qemu_version: facts.qemu_version,
             free_disk: facts.free_disk,
+            seeds: None,
             vmms: self.config.vmm.names(),
             vms,
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::disks::Image;
+use crate::seeds::HostSeeds;
 use crate::steps::HostSteps;
 use crate::traits::{DomainNeeds, FreeDisk, Traits};
 pub use crate::verdict::{Doubt, Verdict};
@@ -109,6 +110,9 @@ pub struct Report {
     /// The space for copied disks, where the agent can tell.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub free_disk: Vec<FreeDisk>,
+    /// The seeds that it keeps and sends. Absent if the agent takes no orders for seeds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seeds: Option<HostSeeds>,
     /// The VMMs that the agent can launch.
     pub vmms: Vec<String>,
     /// The highest epoch that the agent remembers, of any VM. An attempt above that is never stale
@@ -239,6 +243,7 @@ impl Delta {
                 .filter(|_| new.definitions != old.definitions)
                 .cloned(),
             free_disk: new.free_disk.clone(),
+            seeds: new.seeds.clone(),
             vmms: new.vmms.clone(),
             vms,
             unlisted: new.unlisted.clone(),

@@ -18,6 +18,7 @@ pub mod report;
 mod revocation;
 pub mod rollout;
 pub mod rules;
+pub mod seeds;
 pub mod steps;
 pub mod stored;
 pub mod stream;

@@ -8,6 +8,7 @@ use decant_api::agent::{
     SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::disks::{Finding, Image};
+use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
 use decant_trust::{Identity, Principal};
@@ -142,6 +143,17 @@ routes! {
     /// The destination kills a guest that waits for its pages, unless it hears the source itself.
     SOURCE_LOST = POST "/v2/migrations/{id}/source-lost" as CONTROLLER_COMMAND,
         fn source_lost(id: MigrationId; takes SourceLost) gives Migration;
+
+    /// Expect a seed of a domain's local disks, and keep it
+    INCOMING_SEED = POST "/v2/incoming-seed" as CONTROLLER_COMMAND,
+        fn incoming_seed(; takes SeedOrder) gives_nothing;
+    /// Send that seed, and keep it fresh
+    OUTGOING_SEED = POST "/v2/outgoing-seed" as CONTROLLER_COMMAND,
+        fn outgoing_seed(; takes OutgoingSeed) gives_nothing;
+    /// End any order for a domain's seed, and remove the seed
+    /// A file that was set aside stays.
+    DROP_SEED = DELETE "/v2/seeds/{name}" as CONTROLLER_COMMAND,
+        fn drop_seed(name: &str) gives_nothing;
 
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;

@@ -93,6 +93,7 @@ impl Script {
             definitions: None,
             qemu_version: None,
             free_disk: Vec::new(),
+            seeds: None,
             engine_refusals: Vec::new(),
             scanned_us: None,
             untidy: Vec::new(),
