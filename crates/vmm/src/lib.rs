@@ -4,6 +4,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 pub mod attach;
+pub mod blocks;
 pub mod cgroup;
 pub mod console;
 pub mod disks;
