@@ -43,9 +43,13 @@ impl Moving for Move {
 }
 
 pub fn from_engine(error: decant_engine::Error) -> Problem {
-    use decant_engine::Error::{Duplicate, Ended, NoPostcopy, NotSource, Streams, TooLate};
+    use decant_engine::Error::{
+        Duplicate, Ended, NoPostcopy, NotSource, PostcopyBarred, Streams, TooLate,
+    };
     match error {
-        Streams(_) | NotSource | NoPostcopy => Problem::new(ProblemKind::Invalid, error),
+        Streams(_) | NotSource | NoPostcopy | PostcopyBarred(_) => {
+            Problem::new(ProblemKind::Invalid, error)
+        }
         Duplicate(_) | TooLate(_) | Ended => Problem::new(ProblemKind::Conflict, error),
         _ => internal(error),
     }

@@ -137,13 +137,22 @@ impl Parameters {
 
     /// What holds of these parameters if QEMU's own stream carries the guest, which has no postcopy.
     pub fn for_stream(self) -> Self {
-        let floor_ms = if self.postcopy == Postcopy::Never { 1 } else { Self::STREAM_DOWNTIME_MS };
         let affordable = self.bandwidth.map_or(u64::MAX, |it| it / Self::MULTIFD_BANDWIDTH);
         Self {
             streams: self.streams.min(affordable.max(1).try_into().unwrap_or(u8::MAX)),
-            postcopy: Postcopy::Never,
             // libvirt counts in MiB a second.
             bandwidth: self.bandwidth.map(|it| it.max(1 << 20)),
+            ..self.without_postcopy(0)
+        }
+    }
+
+    /// What holds of these parameters for a guest that can have no postcopy. A limit on the downtime that
+    /// was chosen with postcopy in mind is raised to QEMU's default, and by `scan_ms` for the last scan.
+    pub fn without_postcopy(self, scan_ms: u64) -> Self {
+        let floor_ms =
+            if self.postcopy == Postcopy::Never { 1 } else { Self::STREAM_DOWNTIME_MS + scan_ms };
+        Self {
+            postcopy: Postcopy::Never,
             max_downtime_ms: self.max_downtime_ms.max(floor_ms),
             ..self
         }

@@ -88,6 +88,9 @@ pub enum Error {
     /// Postcopy was asked of a migration that QEMU's own stream carries.
     #[error("libvirt's own migration carries this VM, and decant does not use its postcopy")]
     NoPostcopy,
+    /// Postcopy was asked of a guest that cannot have it, for this reason.
+    #[error("this VM must finish in precopy, since {0}")]
+    PostcopyBarred(&'static str),
     /// The forecast met the downtime goal, but acknowledgements did not.
     #[error(
         "after {0} rounds, pages still take longer to be acknowledged than the downtime allows; \

@@ -65,6 +65,8 @@ struct State {
     is_committed: bool,
     is_held_copy_needed: bool,
     postcopy_requested: bool,
+    /// See [`Vmm::why_no_postcopy`](decant_vmm::Vmm::why_no_postcopy).
+    why_no_postcopy: Option<&'static str>,
     /// See [`Engine::send_supervised`](crate::Engine::send_supervised).
     is_supervised: bool,
     disk_progress: DiskProgress,
@@ -153,9 +155,10 @@ impl Move {
         match state.step {
             Step::Destination(_) => return Err(Error::NotSource),
             Step::Source(step) if step.is_over() => return Err(Error::Ended),
-            Step::Source(_) => state.postcopy_requested = true,
+            Step::Source(_) => {}
         }
-        Ok(())
+        state.postcopy_requested = state.why_no_postcopy.is_none();
+        state.why_no_postcopy.map_or(Ok(()), |why| Err(Error::PostcopyBarred(why)))
     }
 
     /// Changes the limit on the downtime and on the brownout, for the rest of precopy.
@@ -204,6 +207,7 @@ impl Move {
             is_committed: false,
             is_held_copy_needed: false,
             postcopy_requested: false,
+            why_no_postcopy: None,
             is_supervised: false,
             disk_progress: DiskProgress::default(),
             machine: None,
@@ -278,6 +282,12 @@ impl Move {
 
     pub(crate) fn set_supervised(&self, is_supervised: bool) {
         self.0.state.lock().is_supervised = is_supervised;
+    }
+
+    /// Refuses every request for postcopy, and takes back one that has come since the move was admitted.
+    pub(crate) fn bar_postcopy(&self, why: &'static str) {
+        let mut state = self.0.state.lock();
+        (state.why_no_postcopy, state.postcopy_requested) = (Some(why), false);
     }
 
     pub(crate) fn is_postcopy_requested(&self) -> bool {

@@ -6,6 +6,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod backends;
 mod calls;
 pub mod capabilities;
 mod checkpoint;

@@ -262,14 +262,49 @@ fn l4_what_libvirt_would_read_otherwise_is_refused() {
     assert_eq!(DomainXml::parse(&split).unwrap().domain().unwrap().name, "web2");
 }
 
-/// libvirt passes it on as `discard-data=on`, and QEMU then empties the RAM's file as it exits.
 #[test]
-fn w2_memory_that_qemu_discards_as_it_exits_is_refused() {
-    let dimm = "<memory model='dimm' discard='yes'>\
-                <target><size unit='KiB'>8192</size><node>0</node></target></memory></devices>";
-    let domains =
-        [edited("<cell id='1'", "<cell discard='yes' id='1'"), edited("</devices>", dimm)];
-    assert_eq!(domains.map(|xml| vet(&xml).is_err()), [true; 2]);
+fn an_iommu_virtio_mem_and_ram_that_is_discarded_pass() {
+    let with = |backing: &str, device: &str| {
+        let xml = edited("</devices>", &format!("{device}</devices>"));
+        vet(&xml.replacen("<os", &format!("<memoryBacking>{backing}</memoryBacking><os"), 1))
+    };
+    let virtio_mem = "<memory model='virtio-mem'><target dynamicMemslots='yes'>\
+                      <size unit='KiB'>8192</size><node>0</node><block unit='KiB'>2048</block>\
+                      <requested unit='KiB'>0</requested><current unit='KiB'>0</current>\
+                      <address base='0x100000000'/></target></memory>";
+    let dimm = "<memory model='dimm' discard='yes' access='private'/>";
+    let shared_file = "<source type='file'/><access mode='shared'/><discard/>";
+    for (backing, device) in [
+        ("", "<iommu model='intel'><driver intremap='on' eim='on'/></iommu>"),
+        ("", "<iommu model='virtio'/>"),
+        ("", virtio_mem),
+        ("", dimm),
+        (shared_file, ""),
+        ("<source type='file'/><hugepages/>", ""),
+    ] {
+        assert_eq!(with(backing, device), Ok(()), "{backing} {device}");
+    }
+    for (backing, device, cause) in [
+        ("", "<iommu model='amd'/>", "model='amd'"),
+        ("<allocation mode='immediate'/>", virtio_mem, "preallocated"),
+        ("<hugepages/>", virtio_mem, "preallocated"),
+        ("<source type='file'/>", "", "private mapping"),
+        (shared_file, dimm, "private mapping"),
+    ] {
+        assert!(with(backing, device).unwrap_err().contains(cause), "{backing} {device}");
+    }
+}
+
+#[test]
+fn user_networking_needs_the_operators_word() {
+    let card = |kind| {
+        let card =
+            format!("<interface type='{kind}'><ip family='ipv4' address='10.0.3.0' prefix='24'/>");
+        edited("</devices>", &format!("{card}</interface></devices>"))
+    };
+    assert!(vet(&card("user")).unwrap_err().contains("does not name `user`"));
+    assert_eq!(verdict(&card("user")).unwrap().for_engine(true), Ok(()));
+    assert!(vet(&card("ethernet")).unwrap_err().contains("interface/ip"));
 }
 
 /// As Nova 31 and `virt-install` write them, on a host with KVM.

@@ -274,6 +274,11 @@ pub trait Vmm: Send + Sync {
         true
     }
 
+    /// Why the guest must have all its pages before it runs on its destination, if it must. It never blocks.
+    fn why_no_postcopy(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Whether all the guest's RAM must have memory, even what it has never used.
     fn is_preallocated(&self) -> bool {
         false

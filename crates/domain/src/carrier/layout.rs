@@ -24,6 +24,7 @@ struct Block {
     offset: u64,
     /// ACPI tables are rebuilt when the guest is reset, and may then change in size.
     used_bytes: u64,
+    is_on_1g_pages: bool,
 }
 
 /// A source's blocks, sorted by name.
@@ -34,6 +35,8 @@ pub struct Layout {
     pub small_blocks: Vec<Region>,
     /// How much of each of those is in use.
     pub sizes: Sizes,
+    /// Whether any of the guest's RAM is on pages of 1 GiB.
+    pub has_1g_pages: bool,
 }
 
 impl Layout {
@@ -41,10 +44,11 @@ impl Layout {
         let [mut regions, mut small] = query_blocks(connection, domain)?;
         fill_in_addresses(domain, regions.iter_mut().chain(&mut small))
             .map_err(|error| Error::Monitor(format!("its RAM blocks cannot be found: {error}")))?;
-        let sizes = sizes_of(&small);
+        let (sizes, has_1g_pages) =
+            (sizes_of(&small), regions.iter().any(|block| block.is_on_1g_pages));
         let [regions, small_blocks] =
             [regions, small].map(|blocks| blocks.into_iter().map(|it| it.region).collect());
-        Ok(Self { regions, small_blocks, sizes })
+        Ok(Self { regions, small_blocks, sizes, has_1g_pages })
     }
 }
 
@@ -83,11 +87,16 @@ fn query_blocks(connection: &mut Connection, domain: &Domain) -> Result<[Vec<Blo
     let backends = backends.as_array().map_or(&[][..], Vec::as_slice);
     let blocks = query_table(connection, domain)?;
     let (regions, small): (Vec<_>, Vec<_>) = (blocks.into_iter())
-        .partition(|block| backends.iter().any(|it| it["id"] == *block.region.name));
+        .partition(|block| backends.iter().any(|it| it["id"] == *backend_of(&block.region.name)));
     if regions.is_empty() || regions.len() != backends.len() {
         return Err(Error::Monitor("its RAM blocks do not match its memory backends".into()));
     }
     Ok([regions, small])
+}
+
+/// The id of the memory backend that a block would be of. A virtio-mem's has its device's path before that.
+fn backend_of(block: &str) -> &str {
+    block.rsplit_once('/').map_or(block, |(_, id)| id)
 }
 
 fn fill_in_addresses<'a>(
@@ -126,14 +135,20 @@ fn parse_table(table: &str) -> Option<Vec<Block>> {
         if !has_addresses {
             words.extend(["0x0", "rw"]);
         }
-        let (name, [_, _, offset, used, total, address, _]) = words.split_last_chunk()?;
+        let (name, [_, page_unit, offset, used, total, address, _]) = words.split_last_chunk()?;
+        let is_on_1g_pages = *page_unit == "GiB";
         let number = |word: &str| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok();
         let (name, offset, used_bytes) = (name.join(" "), number(offset)?, number(used)?);
         let region = Region { name, address: number(address)?, bytes: number(total)? };
         if region.name.len() > u8::MAX.into() || used_bytes > region.bytes {
             return None;
         }
-        blocks.extend((!region.name.is_empty()).then_some(Block { region, offset, used_bytes }));
+        blocks.extend((!region.name.is_empty()).then_some(Block {
+            region,
+            offset,
+            used_bytes,
+            is_on_1g_pages,
+        }));
     }
     blocks.sort_by(|a, b| a.region.name.cmp(&b.region.name));
     Some(blocks)
@@ -142,9 +157,10 @@ fn parse_table(table: &str) -> Option<Vec<Block>> {
 /// Finds a region in the `/proc/PID/maps` of a destination, whose monitor libvirt keeps to itself.
 pub fn find_region(maps: &str, name: &str) -> Option<Region> {
     // libvirt names a file after its device, so `memdimm0` is in `dimm0`. On hugetlbfs QEMU names it.
+    let id = backend_of(name);
     let is_its_file = |file: &str| {
-        file == name.strip_prefix("mem").unwrap_or(name)
-            || file.starts_with(&format!("qemu_back_mem.{name}."))
+        file == id.strip_prefix("mem").unwrap_or(id)
+            || file.starts_with(&format!("qemu_back_mem.{id}."))
     };
     maps.lines().find_map(|line| {
         let (range, path) = line.split_once(" rw-s 00000000 ")?;
@@ -183,9 +199,12 @@ mod tests {
 
     #[test]
     fn a_table_may_lack_the_addresses() {
-        let blocks = parse_table("Block Name PSize Offset Used Total\npc.ram 4 KiB 0x3 0x1 0x2");
+        let blocks = parse_table("Block Name PSize Offset Used Total\npc.ram 1 GiB 0x3 0x1 0x2");
         let region = Region { name: "pc.ram".into(), address: 0, bytes: 2 };
-        assert_eq!(blocks, Some(vec![Block { region, offset: 3, used_bytes: 1 }]));
+        assert_eq!(
+            blocks,
+            Some(vec![Block { region, offset: 3, used_bytes: 1, is_on_1g_pages: true }])
+        );
     }
 
     #[test]
@@ -195,6 +214,7 @@ mod tests {
                     6000-7000 rw-s 00000000 00:3b 9    /huge/qemu_back_mem.pc.ram.Ab3 (deleted)\n";
         let find = |name| find_region(maps, name).map(|it| (it.address, it.bytes));
         assert_eq!(find("memdimm1"), Some((0x3000, 0x2000)));
+        assert_eq!(find("0000:00:02.0:00.0/memdimm10"), Some((0x1000, 0x1000)));
         assert_eq!(find("pc.ram"), Some((0x6000, 0x1000)));
         assert_eq!(find("ram-node0"), None);
     }

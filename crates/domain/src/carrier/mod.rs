@@ -9,6 +9,7 @@ pub(crate) mod flash;
 pub mod layout;
 pub(crate) mod loader;
 pub(crate) mod nesting;
+pub(crate) mod postcopy;
 pub(crate) mod preload;
 pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]

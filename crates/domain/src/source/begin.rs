@@ -16,8 +16,8 @@ use serde_json::json;
 use super::runner::{Caller, Trouble};
 use super::stream::Sending;
 use super::{Departure, Disks};
-use crate::carrier::qemu;
 use crate::carrier::saver::Saver;
+use crate::carrier::{postcopy, qemu};
 use crate::copy::DomainCopy;
 use crate::definition::Stamp;
 use crate::guest_state::state_copies;
@@ -142,6 +142,7 @@ impl Opening<'_> {
         let found = self.found.as_mut().expect("it is examined first");
         let (mirrored, layout) = (std::mem::take(&mut found.mirrored), found.layout.take());
         let (offer, xml) = (&found.own, &DomainXml::parse(&found.own.xml)?);
+        let why_no_postcopy = layout.as_ref().and_then(|layout| postcopy::why_barred(xml, layout));
         let (regions, small_blocks) =
             layout.map(|layout| (layout.regions, layout.small_blocks)).unzip();
         let streamed = offer.stream.iter().flat_map(qemu::copied_disks);
@@ -170,7 +171,7 @@ impl Opening<'_> {
             ..Leaving::default()
         };
         let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
-        this.leaving = leaving;
+        (this.leaving, this.why_no_postcopy) = (leaving, why_no_postcopy);
         let saver = small_blocks.map(|blocks| Saver::track(&this.copy, job, blocks, offer));
         let saver = saver.transpose().map_err(|error| match this.copy.blame("be tracked", error) {
             Error::Failed { action, reason } => Error::CannotCarry { action, reason },

@@ -67,6 +67,8 @@ pub struct Departure {
     /// The engine gives it as the move starts.
     relay: OnceLock<Arc<dyn Relay>>,
     disks: Disks,
+    /// `None` in a later agent, which begins no handover.
+    why_no_postcopy: Option<&'static str>,
     /// Empty in a later agent.
     servers: ServerWatch,
     /// Empty in a later agent too.
@@ -119,6 +121,7 @@ impl Departure {
             mirror: Mirror::new(Vec::new()),
             relay: OnceLock::new(),
             disks: Disks::Drain,
+            why_no_postcopy: None,
             sampler: Sampler::default(),
             hashed: None.into(),
             offered_definition: None,
@@ -377,6 +380,10 @@ impl Vmm for Departure {
 
     fn has_untracked_writes(&self) -> bool {
         !matches!(self.disks, Disks::None)
+    }
+
+    fn why_no_postcopy(&self) -> Option<&'static str> {
+        self.why_no_postcopy
     }
 
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {

@@ -76,7 +76,12 @@ pub fn start(
     guest: Guest,
     manner: Manner,
 ) -> Result<Move, Error> {
-    let Outgoing { attempt, address } = outgoing;
+    let Outgoing { mut attempt, address } = outgoing;
+    let why_no_postcopy = guest.vmm.why_no_postcopy();
+    if why_no_postcopy.is_some() {
+        // The last scan takes up to 1 ms for each GiB.
+        attempt.parameters = attempt.parameters.without_postcopy(attempt.vm.memory_mib >> 10);
+    }
     if !RegionSize::fit_a_greeting(&guest.regions()) {
         return Err(decant_memory::Error::TooManyRegions.into());
     }
@@ -108,6 +113,7 @@ pub fn start(
     let this = host.admit(record, step, &guest, Arc::<Machine>::downgrade(&machine));
     let this = this.inspect_err(|_| guest.restore())?;
     this.set_supervised(manner == Manner::Supervised);
+    why_no_postcopy.inspect(|why| this.bar_postcopy(why));
     this.mark(Milestone::Started);
     let dialer = Dialer::new(host.clone(), this.clone());
     Runner::spawn(threads, machine, dialer, Some(guest), outbox, guard);

@@ -24,8 +24,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("memory", "unit dumpCore", ""),
     ("currentMemory", "unit", ""),
     ("maxMemory", "unit slots", ""),
-    // With `discard` QEMU empties its RAM's file as it exits, while the agent may still be serving it.
-    ("memoryBacking", "", "source access hugepages nosharepages allocation locked ~discard"),
+    ("memoryBacking", "", "source access hugepages nosharepages allocation locked discard"),
     ("memoryBacking/source", "type", ""),
     ("memoryBacking/access", "mode", ""),
     ("memoryBacking/allocation", "mode ~threads", ""),
@@ -91,7 +90,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "",
         "emulator disk+ controller+ interface+ serial+ parallel+ console+ channel+ input+ graphics+ \
          audio+ sound+ video+ hub+ redirdev+ redirfilter smartcard+ watchdog+ panic+ tpm vsock \
-         ^lease+ memballoon rng+ memory+ ~iommu",
+         ^lease+ memballoon rng+ memory+ iommu",
     ),
     (
         "devices/disk",
@@ -142,12 +141,13 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
         "devices/interface",
         "type trustGuestRxFilters",
         "mac source target model driver mtu link bandwidth coalesce tune port vlan virtualport \
-         filterref rom boot acpi alias address",
+         filterref rom boot acpi alias address ip+",
     ),
     ("devices/interface/mac", "address type check currentAddress", ""),
     ("devices/interface/source", "bridge network portgroup portid macTableManager dev mode", ""),
     ("devices/interface/target", "dev managed", ""),
     ("devices/interface/model", "type", ""),
+    ("devices/interface/ip", "family address prefix", ""),
     (
         "devices/interface/driver",
         "name txmode ioeventfd event_idx queues rx_queue_size tx_queue_size rss rss_hash_report \
@@ -233,8 +233,11 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("devices/rng/rate", "bytes period", ""),
     ("devices/rng/backend", "model", ""),
     ("devices/memory", "model access discard", "target alias address"),
-    ("devices/memory/target", "", "size node"),
+    ("devices/memory/target", "dynamicMemslots", "size node block requested current address"),
     ("devices/memory/target/size", "unit", ""),
+    ("devices/memory/target/block", "unit", ""),
+    ("devices/memory/target/requested", "unit", ""),
+    ("devices/memory/target/current", "unit", ""),
     ("devices/iommu", "model", "driver alias address"),
     ("devices/iommu/driver", "intremap caching_mode eim iotlb aw_bits dma_translation", ""),
     ("*/acpi", "index", ""),
@@ -265,14 +268,14 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
 /// is any other. One that is followed by `!` must be there, since libvirt's default is not among those.
 pub const VALUES: &[(&str, &str, &str)] = &[
     ("", "type!", "kvm qemu"),
-    ("memoryBacking/source", "type", "anonymous memfd ~file"),
+    ("memoryBacking/source", "type", "anonymous memfd file"),
     ("memoryBacking/allocation", "mode", "ondemand immediate"),
     ("memoryBacking/hugepages/page", "size", "2048 2 ~*"),
     ("numatune/memory", "mode", "strict preferred interleave restrictive"),
     ("numatune/memnode", "mode", "strict preferred interleave restrictive"),
     ("os/type", "arch", "x86_64"),
-    ("cpu", "discard", "no ~yes"),
-    ("devices/memory", "discard", "no ~yes"),
+    ("cpu", "discard", "no yes"),
+    ("devices/memory", "discard", "no yes"),
     ("seclabel", "type!", "dynamic none"),
     ("seclabel", "model", "dac none apparmor selinux"),
     ("commandline/env", "name!", "LD_PRELOAD"),
@@ -291,7 +294,7 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("devices/disk/driver", "io", "threads native io_uring"),
     ("devices/disk/target", "bus", "virtio scsi sata ide usb fdc"),
     ("devices/controller", "type!", "pci usb sata ide scsi virtio-serial ccid fdc"),
-    ("devices/interface", "type!", "bridge ethernet network direct"),
+    ("devices/interface", "type!", "bridge ethernet network direct user"),
     // `passthrough` takes the card from its host.
     ("devices/interface/source", "mode", "bridge vepa private"),
     (
@@ -325,5 +328,6 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("devices/tpm/backend", "type!", "emulator"),
     ("devices/memballoon", "model!", "virtio virtio-transitional virtio-non-transitional none"),
     ("devices/rng/backend", "model!", "random builtin"),
-    ("devices/memory", "model!", "dimm"),
+    ("devices/memory", "model!", "dimm virtio-mem"),
+    ("devices/iommu", "model!", "intel virtio ~*"),
 ];

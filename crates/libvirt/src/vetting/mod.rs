@@ -7,6 +7,7 @@
 mod disks;
 mod immovable;
 mod list;
+mod memory;
 mod text;
 mod verdict;
 
@@ -46,6 +47,7 @@ impl Policy<'_> {
         }
         vet_element(xml.root(), "", &mut verdict);
         xml.all("devices/disk").for_each(|it| disks::vet(it, self.storage_servers, &mut verdict));
+        memory::vet(xml, &mut verdict);
         vet_labels(xml, &mut verdict);
         vet_socket_modes(xml, &mut verdict);
         self.vet_programs(xml, &mut verdict);
@@ -93,6 +95,22 @@ impl Policy<'_> {
         for name in sources("dev") {
             if !self.interfaces.iter().any(|rule| rule != "*" && fits(rule, name)) {
                 verdict.risk(format!("{name}, its macvtap's card, is not named in `interfaces`"));
+            }
+        }
+        for card in xml.all("devices/interface") {
+            match card.attribute("type") {
+                // QEMU connects for the guest to whatever the host can reach, its loopback included.
+                Some("user") if !self.interfaces.iter().any(|rule| rule == "user") => {
+                    verdict.risk(
+                        "it has user networking, and `interfaces` does not name `user`".into(),
+                    );
+                }
+                Some("user") => {}
+                // libvirt would give that address to the host's own end.
+                _ if child(card, "ip").is_some() => {
+                    verdict.judge(None, || "devices/interface/ip".into())
+                }
+                _ => {}
             }
         }
     }

@@ -1,0 +1,33 @@
+//! What the list cannot say about a domain's RAM: which of its settings go together.
+
+use roxmltree::Node;
+
+use super::verdict::Verdict;
+use crate::DomainXml;
+
+const PREALLOCATED: &str = "its virtio-mem is preallocated, as it always is on huge pages, so QEMU \
+                            would touch all of it while the guest is paused";
+
+const PRIVATE_FILE: &str =
+    "its RAM is a private mapping of a file; the engine needs <access mode='shared'/> for that";
+
+pub(super) fn vet(xml: &DomainXml<'_>, verdict: &mut Verdict) {
+    let says = |path, name, value| xml.all(path).any(|node| node.attribute(name) == Some(value));
+    let is_preallocated =
+        xml.has("memoryBacking/hugepages") || says("memoryBacking/allocation", "mode", "immediate");
+    if is_preallocated && says("devices/memory", "model", "virtio-mem") {
+        verdict.block(PREALLOCATED.into());
+    }
+    // A destination makes huge pages shared.
+    if says("memoryBacking/source", "type", "file") && !xml.has("memoryBacking/hugepages") {
+        let is_shared = says("memoryBacking/access", "mode", "shared");
+        let is_private = |node: Node<'_, '_>| {
+            let own = node.attribute("memAccess").or(node.attribute("access"));
+            own.map_or(!is_shared, |access| access != "shared")
+        };
+        let mut parts = xml.all("cpu/numa/cell").chain(xml.all("devices/memory"));
+        if parts.any(is_private) || !is_shared && !xml.has_numa_cells() {
+            verdict.block(PRIVATE_FILE.into());
+        }
+    }
+}
