@@ -49,7 +49,7 @@ pub(crate) fn before_commit(parameters: &Parameters) -> Duration {
 }
 
 /// Measures for how long this host has been awake without seeing progress.
-pub(crate) struct IdleTimer {
+pub struct IdleTimer {
     ticked_at: Instant,
     idle: Duration,
     /// The part of `idle` since the peer was last heard.
@@ -59,11 +59,13 @@ pub(crate) struct IdleTimer {
 }
 
 impl IdleTimer {
+    /// It starts at zero.
     pub fn new(now: Instant) -> Self {
         let (idle, silence, has_progress) = Default::default();
         Self { ticked_at: now, idle, silence, has_progress, heard_at: None }
     }
 
+    /// Sets the timer back at its next tick.
     pub fn on_progress(&mut self) {
         self.has_progress = true;
     }

@@ -24,6 +24,8 @@ mod deltas;
 #[allow(dead_code, unused_imports)]
 #[path = "../src/net/records.rs"]
 mod records;
+#[path = "../src/secret.rs"]
+mod secret;
 
 #[allow(unused_imports)]
 #[path = "../src/net/cipher.rs"]

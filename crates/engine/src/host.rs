@@ -17,6 +17,7 @@ use decant_trust::Identity;
 use parking_lot::Mutex;
 
 use crate::cpus::Cpus;
+use crate::intake::Intakes;
 use crate::link::Link;
 use crate::moves::Cancel;
 use crate::record::{self, Record};
@@ -53,6 +54,7 @@ pub struct Host {
     /// How many of them have been dropped for lack of a thread.
     pub dropped_callers: Arc<AtomicUsize>,
     pub link: Link,
+    pub intakes: Intakes,
     pub kept_streams: net::KeptStreams,
     pub remnants: Arc<Remnants>,
     pub cpus: Cpus,
@@ -79,6 +81,7 @@ impl Host {
             workers: cpus.confine(WorkerPool::new),
             cpus,
             link: Link::new(settings.bandwidth),
+            intakes: Intakes::default(),
             kept_streams: net::KeptStreams::default(),
             remnants: Arc::default(),
             settings,

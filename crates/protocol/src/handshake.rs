@@ -80,6 +80,7 @@ impl Format {
                     message::KEPT_STREAMS,
                     message::REMNANTS,
                     WIDELZ_CLASSES,
+                    crate::blocks::FEATURE,
                 ])
                 .chain(Codec::ALL.map(Codec::feature))
                 .map(String::from)

@@ -6,6 +6,7 @@
 //!   destination.
 //! - [`delta`] encodes a page that is sent again as its changed blocks.
 //! - [`digests`] tells which pages are clean where the kernel does not track them.
+//! - [`blocks`] is the flow of disk blocks, which needs no move.
 //! - [`handover`] decides which host may run the guest.
 
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
@@ -15,6 +16,7 @@
 )]
 
 pub mod backlog;
+pub mod blocks;
 mod buffer;
 pub mod cast;
 pub mod compression;

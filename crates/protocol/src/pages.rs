@@ -80,6 +80,12 @@ struct WireRun {
     zero: u8,
 }
 
+/// Whether a page holds only zeros.
+pub fn is_zero(page: &[u8; PAGE_BYTES]) -> bool {
+    static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+    *page == ZEROS
+}
+
 /// Builds frame bodies, reusing one buffer.
 #[derive(Debug, Default)]
 pub struct Builder {
@@ -141,13 +147,11 @@ impl Builder {
         elide_zeros: bool,
         encode: impl FnOnce(Option<&[u8; PAGE_BYTES]>) -> Option<Delta>,
     ) {
-        static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
         let (span, start) = (Span::page(page), self.loaded.start);
-        let contents = self.buffer[self.loaded.clone()].first_chunk().expect("it was loaded");
-        self.loaded.start += PAGE_BYTES;
+        let contents = self.next_loaded();
         // Test the copy for zeros, and not the original, which a running guest may change
         // meanwhile.
-        if elide_zeros && *contents == ZEROS {
+        if elide_zeros && is_zero(contents) {
             encode(None);
             self.push(Run { span, fill: Fill::Zero });
         } else if let Some(delta) = encode(Some(contents)) {
@@ -158,6 +162,22 @@ impl Builder {
             self.keep(start, PAGE_BYTES);
             self.push(Run { span, fill: Fill::Data });
         }
+        self.skip_loaded();
+    }
+
+    /// The next page that was loaded.
+    pub fn next_loaded(&self) -> &[u8; PAGE_BYTES] {
+        self.buffer[self.loaded.clone()].first_chunk().expect("it was loaded")
+    }
+
+    /// Leaves that page out of the body.
+    pub fn skip_loaded(&mut self) {
+        self.loaded.start += PAGE_BYTES;
+    }
+
+    /// Whether the body speaks of no page.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
     }
 
     /// Makes the `len` loaded bytes at `start` the next of the body's data.

@@ -4,6 +4,7 @@
 
 use std::fmt::Debug;
 
+use decant_protocol::blocks::{self, Change, Failure, Origin, Pong, ToReader, ToWriter};
 use decant_protocol::compression::widelz::Portable;
 use decant_protocol::compression::{Codec, Decompressor};
 use decant_protocol::delta::{BLOCK_BYTES, Hasher};
@@ -188,6 +189,39 @@ fn a_delta() {
     let (pages, mut held) = (Pages::parse(&golden, Round(2), 1024).unwrap(), old);
     let [(4, delta, blocks)] = pages.deltas().collect::<Vec<_>>()[..] else { panic!("{pages:?}") };
     assert_eq!((hasher.patch(&mut held, delta, blocks), held), (Ok(()), new));
+}
+
+#[test]
+fn disk_blocks() {
+    let (origin, span, batch) = (Origin { disk: 1, block: 256 }, Span::new(2, 5), BatchId(9));
+    let mut builder = Builder::default();
+    builder.mark(Run { span, fill: Fill::Zero });
+    let body = builder.finish();
+    origin.append_to(body);
+    assert_eq!(body[..], bytes("blocks"));
+    let zeros = Change::Zero(258 * 4096..261 * 4096);
+    assert_eq!(blocks::parse(body, &[0, 2 << 20]), Ok((1, vec![zeros])));
+
+    let ping = ToWriter::Ping { demand: Some(Demand::Bulk), claim: None, is_background: true };
+    assert_messages(
+        "to-writer",
+        &[ping, ToWriter::Hash(batch, origin, vec![span]), ToWriter::Flush],
+    );
+    let advice = Advice::default();
+    let to_reader = [
+        ToReader::Pong(Pong {
+            advice,
+            grant: None,
+            idle_cores: None,
+            is_busy: true,
+            has_moves: false,
+        }),
+        ToReader::Written(batch),
+        ToReader::Digests(batch, Vec::new()),
+        ToReader::Flushed,
+        ToReader::Failed(Failure { is_full: true, text: "no".into() }),
+    ];
+    assert_messages("to-reader", &to_reader);
 }
 
 #[test]

@@ -62,6 +62,14 @@ pub enum Sabotage {
     RemnantTrusted,
     /// A page that a failed attempt left passes for one of zeros, so a zero marker leaves it there.
     RemnantPassesForZeros,
+    /// A disk's block of a broken session is written after a later session's.
+    LateBlocksLand,
+    /// A pass of disk blocks ends with no flush.
+    SeedNotFlushed,
+    /// A pass leaves out blocks of zeros, though the copy holds something else there.
+    StaleBlocksKept,
+    /// It does so only for blocks that a broken session may have written.
+    ResentZerosLeftOut,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.

@@ -14,13 +14,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use decant_protocol::blocks::{BLOCK_BYTES, FEATURE};
 use serde::{Deserialize, Serialize};
-
-/// The flow's name among an agent's features.
-pub const FEATURE: &str = "disk-blocks";
-
-/// The unit in which disks are read, compared and written.
-pub const BLOCK_BYTES: u64 = 4096;
 
 /// The most disks of one flow.
 pub const MAX_DISKS: usize = 256;
@@ -80,7 +75,7 @@ pub struct Route {
     pub streams: u8,
     /// A limit on the bytes a second.
     pub bandwidth: Option<u64>,
-    /// Whether it is a copy ahead, which gets only what moves leave of the link and the cores.
+    /// Whether it is a copy ahead, which gets only what moves leave of both hosts' links.
     pub is_background: bool,
 }
 
@@ -111,7 +106,7 @@ pub enum Manner {
 /// A flow's counts, over all its passes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// The bytes of the extents that the passes so far have to read.
+    /// The bytes that the passes so far have to read, in whole blocks.
     pub total_bytes: u64,
     /// How many of those the destination has written, or did not need.
     pub done_bytes: u64,
@@ -181,7 +176,8 @@ pub trait Intake: Send + Sync {
 /// The source's end of a flow.
 pub trait Outflow: Send + Sync {
     /// Sends the extents, and returns once the destination has written all of them and flushed every
-    /// disk. Each block is read after this call begins. Passes run one at a time.
+    /// disk. Each block is read after this call begins. Passes run one at a time. One with no
+    /// extents does nothing, if the pass before it succeeded.
     ///
     /// After a success, nothing more is written until the next pass. After an error, blocks may still
     /// land, but none once the next pass has begun to write, or [`Intake::close`] has returned. A broken

@@ -1,10 +1,12 @@
 //! Byte streams between a source's VMM and a destination's, which the engine carries.
 
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
 
 pub use decant_protocol::relay::Service;
 
 use crate::Error;
+use crate::blocks::{DiskReader, FlowError, Outflow, Ticket};
 
 /// The source's end of one move's relay. Its streams have the move's TLS, ticket and share of the link.
 ///
@@ -17,6 +19,14 @@ pub trait Relay: Send + Sync {
     /// Connects each caller of `listener` in turn, if that is the VMM or has the agent's own user. One
     /// that cannot be connected fails the move.
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), Error>;
+
+    /// Opens a flow of disk blocks to the move's destination. It has the move's place in the link's queue and
+    /// its bandwidth limit, counts as the move's bytes, and is cancelled when this relay closes.
+    fn open_blocks(
+        &self,
+        ticket: Ticket,
+        disks: Vec<Arc<dyn DiskReader>>,
+    ) -> Result<Arc<dyn Outflow>, FlowError>;
 
     /// Closes every stream and listener, and takes no more.
     fn close(&self);

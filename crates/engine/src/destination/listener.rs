@@ -184,6 +184,19 @@ fn welcome(
 ) -> Result<Option<Connection>, Error> {
     let connection = connection.with_timeout(Some(timeout::CONNECTION));
     let refuse = |refusal| connection.sender.greet(&Reply::Err(refusal)).map(|()| None);
+    if let Some(intake) = host.intakes.find(&connection) {
+        // A flow can dial again with no harm, and must leave the standby threads to the guests that wait.
+        let Some(slot) = slot.filter(|_| on_standby.is_none()) else {
+            return refuse(Refusal::Session);
+        };
+        let source = Principal::Host(intake.source.clone());
+        let on_joined = move || {
+            slot.pending.lock().authenticated(slot.from, &source);
+            drop(slot);
+        };
+        let identity = host.settings.identity.as_ref();
+        return intake.welcome(connection, hello, identity, &host.format, on_joined).map(|()| None);
+    }
     let identified = identify(host, &connection, hello);
     // A revoked source gets in only with the ticket of a move whose VM would die without it.
     let is_spared =

@@ -38,6 +38,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
+use decant_protocol::PAGE_BYTES;
 use decant_protocol::message::{Advice, Claim, Demand, Grant};
 use parking_lot::Mutex;
 
@@ -68,6 +69,8 @@ struct Shared {
     arbiter: Mutex<Arbiter>,
     /// Bytes received that are not yet counted in `inflow`.
     received_bytes: AtomicUsize,
+    /// Counts the frames that moves and their seeds have delivered, apart from short messages.
+    frames_of_moves: AtomicUsize,
 }
 
 /// One outgoing migration's handle on the link's scheduler.
@@ -105,6 +108,7 @@ impl Link {
             inflow: Inflow::new(now).into(),
             arbiter: Mutex::default(),
             received_bytes: 0.into(),
+            frames_of_moves: 0.into(),
         }))
     }
 
@@ -154,7 +158,18 @@ impl Link {
 
     /// Counts a frame received from any source.
     pub fn on_received(&self, bytes: usize) {
+        self.0.frames_of_moves.fetch_add((bytes >= PAGE_BYTES).into(), Relaxed);
+        self.on_received_ahead(bytes);
+    }
+
+    /// The same for a frame of a copy ahead.
+    pub fn on_received_ahead(&self, bytes: usize) {
         self.0.received_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// A count that changes while moves arrive here.
+    pub fn frames_of_moves(&self) -> usize {
+        self.0.frames_of_moves.load(Relaxed)
     }
 
     /// Answers a ping from the host `source`.
@@ -223,6 +238,24 @@ impl Flow {
     /// Takes this migration out of the queue, whatever is ahead of it.
     pub fn dequeue(&self) {
         self.with(|scheduler, _| scheduler.dequeue(self.id));
+    }
+
+    /// Makes this a copy ahead, which any other flow that is busy holds back, on any path.
+    pub fn set_background(&self) {
+        self.with(|scheduler, _| scheduler.set_background(self.id));
+    }
+
+    /// Gives this flow of disk blocks the place in the queue of its migration's flow.
+    pub fn stand_with(&self, migration: &Flow) {
+        self.with(|scheduler, _| scheduler.stand_with(self.id, migration.id));
+    }
+
+    /// Records that this flow will neither send nor ping for a while, so that nobody waits for it.
+    pub fn on_idle(&self) {
+        self.set_remaining(0);
+        let mut arbiter = self.link.0.arbiter.lock();
+        arbiter.leave(self.membership.1);
+        arbiter.join(self.membership.1);
     }
 
     /// Changes this migration's own bandwidth limit.

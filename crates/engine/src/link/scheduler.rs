@@ -13,6 +13,9 @@
 //! | has its path on [trial](super::trial) | all, but only briefly unless it fills the link |
 //! | is older | those on its path; and if that is fast, those on other fast paths |
 //!
+//! A flow of disk blocks counts as a migration. It is as old as the one that it is part of. A copy ahead
+//! is behind all others, on any path.
+//!
 //! No migration holds back one that is in postcopy, or holds back any while it has nothing to send.
 
 use std::collections::BTreeMap;
@@ -87,6 +90,9 @@ pub struct FlowId(u64);
 struct Flow {
     id: FlowId,
     to: IpAddr,
+    /// The flow whose age it has.
+    place: FlowId,
+    is_background: bool,
     is_queued: bool,
     is_converging: bool,
     /// Other paths have taken much of this flow's rate while it was converging.
@@ -186,6 +192,8 @@ impl Scheduler {
         let flow = Flow {
             id: self.last_flow,
             to,
+            place: self.last_flow,
+            is_background: false,
             is_queued: false,
             is_converging: false,
             was_crowded: false,
@@ -212,6 +220,14 @@ impl Scheduler {
         };
         self.flows.insert(self.last_flow, flow);
         self.last_flow
+    }
+
+    pub fn set_background(&mut self, id: FlowId) {
+        self.flow(id).is_background = true;
+    }
+
+    pub fn stand_with(&mut self, id: FlowId, migration: FlowId) {
+        self.flow(id).place = migration;
     }
 
     pub fn set_cap(&mut self, id: FlowId, cap: Option<u64>) {
@@ -491,7 +507,8 @@ impl Scheduler {
     /// it waits for.
     pub fn is_held(&self, id: FlowId, now: Instant) -> bool {
         let flow = &self.flows[&id];
-        flow.waiting > 0 && self.is_held_back(flow, now)
+        let mut parts = self.flows.values().filter(|part| part.place == flow.place);
+        parts.any(|part| part.waiting > 0 && self.is_held_back(part, now))
             || flow.reservation.is_pending() && flow.is_stopped(now)
     }
 
@@ -698,7 +715,7 @@ impl Scheduler {
     fn rank(&self, flow: &Flow, now: Instant) -> impl Ord + use<> {
         let claims =
             [flow.is_urgent, flow.is_suspended, self.needs_link(flow), self.is_on_trial(flow, now)];
-        (claims.map(|it| !it), !flow.is_converging, flow.id)
+        (flow.is_background, claims.map(|it| !it), !flow.is_converging, flow.place)
     }
 
     /// The migrations that `own` must wait for whenever they are busy.
@@ -709,6 +726,7 @@ impl Scheduler {
             (!own.is_urgent && it.id != own.id && it.cap().is_none())
                 && self.rank(it, now) < self.rank(own, now)
                 && (it.to == own.to
+                    || own.is_background && !it.is_background
                     || self.needs_link(it)
                     || self.is_on_trial(it, now)
                     || is_peer(it))

@@ -24,7 +24,7 @@ const EMPTY_SOCKET_BYTES: usize = 8 << 10;
 const MAX_EMPTYING: Duration = Duration::from_secs(3);
 
 /// So many workers may make frames for one stream at once. Its writer keeps what the socket has no room for.
-const MAX_LEASES: usize = 4;
+pub const MAX_LEASES: usize = 4;
 
 /// Any thread may pass it events. Only the runner carries out its actions.
 pub struct Machine {

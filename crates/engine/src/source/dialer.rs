@@ -34,7 +34,7 @@ pub struct Dialer {
     /// Whether the VMM copies disks beside the engine, so that its destination invites it too.
     pub has_mirror: AtomicBool,
     acknowledged_bytes: AtomicU64,
-    address: SocketAddr,
+    pub address: SocketAddr,
     next_session: AtomicU64,
 }
 
@@ -70,8 +70,12 @@ impl Dialer {
     }
 
     pub fn on_acknowledged(&self, bytes: usize) {
-        self.acknowledged_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.count_acknowledged(bytes);
         self.flow.on_ack(bytes);
+    }
+
+    pub fn count_acknowledged(&self, bytes: usize) {
+        self.acknowledged_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
     pub fn acknowledged_bytes(&self) -> u64 {

@@ -9,11 +9,13 @@
 //! [`decant_core::source::Source`] decides, and the [`runner`] carries out what it decides.
 //! ARCHITECTURE.md lists the threads, and the order of the locks.
 
+pub mod blocks;
 mod buffer_pool;
 mod codec_choice;
 mod comparer;
 #[cfg(test)]
 mod comparer_tests;
+mod compression;
 mod connections;
 mod deltas;
 mod dialer;

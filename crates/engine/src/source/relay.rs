@@ -12,8 +12,10 @@ use decant_protocol::frame::HEADER_BYTES;
 use decant_protocol::handshake::Lane;
 use decant_protocol::relay::{MAX_BODY_BYTES, Service};
 use decant_threads::Reserved;
+use decant_vmm::blocks::{DiskReader, FlowError, Outflow, Route, Ticket};
 use nix::sys::socket::{getsockopt, sockopt};
 
+use super::blocks::Outgoing;
 use super::dialer::Dialer;
 use crate::Error;
 use crate::net::{self, Connection, Sender};
@@ -90,6 +92,24 @@ impl decant_vmm::Relay for Relay {
 
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), decant_vmm::Error> {
         self.listen(service, listener).map_err(unreached)
+    }
+
+    fn open_blocks(
+        &self,
+        ticket: Ticket,
+        disks: Vec<Arc<dyn DiskReader>>,
+    ) -> Result<Arc<dyn Outflow>, FlowError> {
+        let dialer = self.open_dialer().map_err(|_| FlowError::Cancelled)?;
+        let (this, parameters) = (&dialer.this, dialer.this.parameters());
+        let route = Route {
+            host: this.attempt().destination.clone(),
+            address: dialer.address.ip(),
+            ticket,
+            streams: parameters.streams,
+            bandwidth: parameters.bandwidth,
+            is_background: false,
+        };
+        Ok(Arc::new(Outgoing::open(&dialer.host, route, disks, Some(&dialer))?))
     }
 
     fn close(&self) {

@@ -23,10 +23,10 @@ use crate::net::{Connection, FarEnd, WeakSender};
 use crate::priority;
 
 /// How often the link is told what the sockets hold.
-const QUEUE_READINGS: Duration = Duration::from_millis(2);
+pub const QUEUE_READINGS: Duration = Duration::from_millis(2);
 
 /// One connection's turn ends after this many messages, so that a flood stops no timer.
-const MESSAGES_PER_TURN: usize = 256;
+pub const MESSAGES_PER_TURN: usize = 256;
 
 /// Work on a thread that may outlive it.
 pub struct Job(Receiver<()>);

@@ -17,14 +17,15 @@ use std::time::{Duration, Instant};
 
 use decant_protocol::backlog::Batch;
 use decant_protocol::cast::narrow;
-use decant_protocol::compression::{Compressor, Level, looks_compressible};
+use decant_protocol::compression::{Compressor, Level};
 use decant_protocol::frame::{HEADER_BYTES, Header, Kind};
 use decant_protocol::pages::{Builder, LARGE_FRAMES, MAX_DATA_PAGES, MAX_LARGE_DATA_PAGES};
 use decant_protocol::{BatchId, Buffer, PAGE_BYTES, Round, delta};
 use parking_lot::Mutex;
 
 use super::buffer_pool::{BufferPool, Buffers};
-use super::codec_choice::{CodecChoice, MAX_FRAME_BYTES, Queues};
+use super::codec_choice::MAX_FRAME_BYTES;
+use super::compression::Compression;
 use super::connections::{self, Backpressure, Connections, Lease, Machine};
 use super::dialer::Dialer;
 use super::outbox::{Outbox, Task};
@@ -40,7 +41,7 @@ const LARGE_FRAME_BYTES: usize = MAX_LARGE_DATA_PAGES as usize * PAGE_BYTES;
 const SLOW_LINK: f64 = 1.5e9;
 
 /// This many frames that wait for the link's scheduler are enough to keep a paced link busy.
-const MAX_WAITING_FRAMES: usize = 2;
+pub const MAX_WAITING_FRAMES: usize = 2;
 
 /// This many of a move's workers may send at once even if the host is short of buffers.
 const MIN_SENDERS: usize = 2;
@@ -53,9 +54,7 @@ pub struct Workers {
     pub outbox: Option<Arc<Outbox>>,
     pub features: BTreeSet<String>,
     span: tracing::Span,
-    codec_choice: Mutex<CodecChoice>,
-    /// Of the frames that wait for the destination's cores, as last read.
-    destination_queue: Mutex<Duration>,
+    compression: Compression,
     is_stopped: AtomicBool,
     are_sockets_full: AtomicBool,
     buffer_pool: Arc<BufferPool>,
@@ -80,9 +79,8 @@ impl Workers {
             dialer,
             outbox,
             machine,
-            codec_choice: CodecChoice::new(&features).into(),
+            compression: Compression::new(&features),
             features,
-            destination_queue: Mutex::default(),
             is_stopped: false.into(),
             are_sockets_full: false.into(),
             buffer_pool: BufferPool::shared(),
@@ -116,7 +114,7 @@ impl Workers {
 
     /// The destination has told how many of its cores are idle.
     pub fn on_idle_cores_there(&self, cores: f64) {
-        self.codec_choice.lock().on_idle_cores_there(cores);
+        self.compression.on_idle_cores_there(cores);
     }
 
     /// Tells the link what the sockets hold, and works out what the destination holds.
@@ -148,7 +146,7 @@ impl Workers {
         // keeps up holds part of a frame for each stream.
         let delivered = in_flight.saturating_sub(queues.unacknowledged);
         let queued = delivered.saturating_sub(senders.len() * self.frame_bytes() / 2);
-        *self.destination_queue.lock() = flow.time_for(queued);
+        self.compression.set_destination_queue(flow.time_for(queued));
     }
 
     fn read_window(&self, connections: &Connections) {
@@ -269,33 +267,14 @@ impl Workers {
     }
 
     fn is_compressing(&self) -> bool {
-        self.codec_choice.lock().is_compressing()
+        self.compression.is_compressing()
     }
 
     fn choose_codec(&self, sockets: Backpressure, plain: &[u8]) -> Option<Level> {
-        if !looks_compressible(plain) {
-            self.codec_choice.lock().on_raw_frame();
-            return None;
-        }
-        let bytes = plain.len();
-        let link = self.dialer.flow.slack(sockets.full * self.frame_bytes());
-        let destination = *self.destination_queue.lock();
-        let cores = self.outbox().seat.supply();
-        let mut choice = self.codec_choice.lock();
-        let codec = choice.choose(bytes, Queues { link, destination }, cores);
-        let could_use_cores = choice.has_stronger_than(codec);
-        drop(choice);
-        tracing::trace!(
-            ?codec,
-            ?link,
-            ?destination,
-            bytes,
-            ?cores,
-            full = sockets.full,
-            "chose a codec"
-        );
-        // If the sockets are starving, another worker has been woken already.
-        if could_use_cores && sockets.has_more && !sockets.is_starving() {
+        let (flow, seat) = (&self.dialer.flow, &self.outbox().seat);
+        let (codec, wants_worker) =
+            self.compression.choose(plain, sockets, self.frame_bytes(), flow, seat);
+        if wants_worker {
             self.wake_another();
         }
         codec

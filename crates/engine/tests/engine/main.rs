@@ -9,6 +9,7 @@
 extern crate test_fork;
 
 mod babble;
+mod blocks;
 mod causes;
 mod compression;
 mod connections;

@@ -7,6 +7,7 @@ macro_rules! targets {
 }
 
 mod attach;
+mod blocks;
 mod compression;
 mod deltas;
 mod domain;
@@ -22,6 +23,7 @@ mod tls;
 /// Every target.
 pub const TARGETS: &[Target] = targets![
     attach,
+    blocks,
     compression,
     deltas,
     domain,
