@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
+- [Hashing a base once](hashing-bases.md): on both hosts at a time, and kept under the change time.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 - [Network disks and block devices](network-disks.md): the same name on the same machine, and a server that hangs.
 - [Disks by descriptors](disks-by-descriptors.md): deny by default between Finish and Resume, and why a LUN's name is not enough.

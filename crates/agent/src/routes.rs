@@ -12,7 +12,7 @@ use decant_api::agent::{
     Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
     Watermark,
 };
-use decant_api::disks::{Finding, Image};
+use decant_api::disks::{ComparedFiles, Finding, Image};
 use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
@@ -45,6 +45,8 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::FORGET_SHUTDOWN, forget_shutdown)
         .on(route::START_DOMAIN, start_domain)
         .on(route::RUN_STEP, run_step)
+        .on(route::HASH_OUTGOING, hash_outgoing)
+        .on(route::HASH_INCOMING, hash_incoming)
         .on(route::MARK_DISKS, mark_disks)
         .on(route::UNMARK_DISKS, unmark_disks)
         .on(route::VERIFY_DISKS, verify_disks)
@@ -168,6 +170,14 @@ async fn start_domain(access: Access, Path(uuid): Path<String>) -> Result<(), Er
 
 async fn run_step(access: Access, Json(order): Json<StepOrder>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.run_step(&order)).await.map(drop)
+}
+
+async fn hash_outgoing(access: Access, Json(vm): Json<VmSpec>) -> Reply<Vec<String>> {
+    access.run(move |agent| agent.hash_outgoing(&vm)).await
+}
+
+async fn hash_incoming(access: Access, Json(it): Json<ComparedFiles>) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.hash_incoming(&it)).await.map(drop)
 }
 
 async fn mark_disks(

@@ -287,6 +287,13 @@ pub struct Below {
     pub is_needed: bool,
 }
 
+/// Files of which each host has its own, and which a move is about to compare.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ComparedFiles {
+    /// Their paths. Any that is missing, or not in `local_directories`, is passed over.
+    pub paths: Vec<String>,
+}
+
 /// What a destination has found at an image's path.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Finding {

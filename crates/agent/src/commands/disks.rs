@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Attempt, IncomingDisks};
-use decant_api::disks::Image;
+use decant_api::disks::{ComparedFiles, Image};
 use decant_api::{LIBVIRT, MigrationId, Problem, ProblemKind, VmSpec};
 use decant_domain::{ArrivingDisks, Chooser, DiskError};
 use decant_http::CallerConnection;
@@ -20,6 +20,9 @@ use crate::moving::internal;
 
 /// How long after its disks were verified a VM may still be announced.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Each takes two threads. The proof reads any others.
+const MAX_HASHED_AHEAD: usize = 16;
 
 /// What is kept between this step and the rest of a move. Take no other lock under these.
 #[derive(Default)]
@@ -55,6 +58,17 @@ struct Marked {
 }
 
 impl Agent {
+    pub fn hash_outgoing(&self, vm: &VmSpec) -> Result<Vec<String>, Problem> {
+        let (domain, carrier) = (handle_of(vm)?, vm.engine().unwrap_or_default());
+        let paths = self.libvirt()?.hash_compared(&domain, carrier).map_err(conflict)?;
+        Ok(paths.iter().filter_map(|path| Some(path.to_str()?.into())).collect())
+    }
+
+    pub fn hash_incoming(&self, ComparedFiles { paths }: &ComparedFiles) -> Result<(), Problem> {
+        let paths = paths.iter().take(MAX_HASHED_AHEAD).map(PathBuf::from).collect();
+        self.libvirt()?.hash_ahead(paths).map(drop).map_err(internal)
+    }
+
     pub fn mark_disks(
         &self,
         attempt: &Attempt,

@@ -1,13 +1,13 @@
 //! The source's look at a domain's storage: it marks the images of a plan, and says what the destination
 //! must find. For a move it runs under libvirt's job, so what it finds stays true. Every check belongs here.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Finding, Image};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, Error};
-use decant_vmm::disks::{Marks, is_unlocked, verify};
+use decant_vmm::disks::{Marks, find_image, hash_ahead, is_unlocked, verify};
 use decant_vmm::storage::Storage;
 
 use super::flattening::flatten;
@@ -95,13 +95,24 @@ impl Libvirt {
                 config_drive::fill(&storage, &mut libvirt, &path, contents)
                     .map_err(|error| format!("cannot use `{}`: {error}", path.display()))?;
             }
-            verify(&storage, &path, expected, &self.vouched_directories)?;
+            let proof = verify(&storage, &path, expected, &self.vouched_directories);
+            proof.inspect_err(|_| hash_if_asked_next(&storage, &path, expected))?;
             check_no_writer(&storage, &mut libvirt, None, &path, expected)?;
             // For its refusal of lazy refcounts.
             is_unlocked(&storage, &path, expected).map(|_| Finding::default())
         };
         let refusal = |why| Finding { difference: Some(why), ..Finding::default() };
         Ok(images.iter().map(|it| examine(it).unwrap_or_else(refusal)).collect())
+    }
+}
+
+/// A source that hears that an image is not shared hashes its own, and asks again. The destination reads
+/// its file meanwhile, if that may be the same.
+fn hash_if_asked_next(storage: &Storage, path: &Path, expected: &Expected) {
+    if let Expected::Marked { bytes, .. } | Expected::Unmarked { bytes, .. } = expected
+        && find_image(storage, path).is_ok_and(|(_, own)| Some(own.bytes) == *bytes)
+    {
+        _ = hash_ahead(storage, path);
     }
 }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Offered, Outgoing};
-use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome};
+use decant_api::disks::ComparedFiles;
+use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome, VmSpec};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
 
@@ -178,6 +179,7 @@ impl Leader {
     /// so grants it.
     async fn carry_offer(&self, attempt: &Attempt) -> Result<(), Error> {
         let Attempt { vm, source, destination, .. } = attempt;
+        self.hash_on_both(vm, source, destination).await?;
         let Offered { offer, images } =
             self.ask(source, async |agent| agent.offer(attempt).await).await?;
         let images = match images {
@@ -189,6 +191,28 @@ impl Leader {
         self.ask(destination, async |agent| agent.allowing(more).incoming_domain(&incoming).await)
             .await
             .map(drop)
+    }
+
+    /// Has both hosts read a domain's bases at once, and not one after the other. That only saves time,
+    /// so a refusal, as from an agent of 0.3.0, is no failure.
+    pub(super) async fn hash_on_both(
+        &self,
+        vm: &VmSpec,
+        source: &str,
+        destination: &str,
+    ) -> Result<(), Error> {
+        let begun = async {
+            let paths = self.ask(source, async |agent| agent.hash_outgoing(vm).await).await?;
+            if paths.is_empty() {
+                return Ok(());
+            }
+            let files = ComparedFiles { paths };
+            self.ask(destination, async |agent| agent.hash_incoming(&files).await).await
+        };
+        match begun.await {
+            Err(Error::Refused(_)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Has the destination prove the disks of a VM that decant launches, and start a VMM that waits for it.

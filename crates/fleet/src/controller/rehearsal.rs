@@ -224,6 +224,10 @@ impl Leader {
                 doubt => doubt,
             };
         }
+        if vm.domain().is_some() {
+            // The next two calls say which host does not answer.
+            _ = self.hash_on_both(&vm, source, destination).await;
+        }
         let rehearsal = Rehearsal { id: MigrationId(rand::random()), vm };
         let mut needs =
             match self.ask(source, async |it| it.rehearse_outgoing(&rehearsal).await).await {

@@ -7,7 +7,7 @@ use decant_api::agent::{
     IncomingDisks, IncomingDomain, Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve,
     SourceLost, StreamPort, Tidy, Watermark,
 };
-use decant_api::disks::{Finding, Image};
+use decant_api::disks::{ComparedFiles, Finding, Image};
 use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -88,6 +88,12 @@ routes! {
     /// Begin one of the steps by which this host patches itself, unless it has begun
     RUN_STEP = POST "/v2/steps" as CONTROLLER_COMMAND, fn run_step(; takes StepOrder) gives_nothing;
 
+    /// Begin to hash the local files that a domain's move would compare, and list those that take long
+    HASH_OUTGOING = POST "/v2/hashes/outgoing" as CONTROLLER_COMMAND,
+        fn hash_outgoing(; takes VmSpec) lists String;
+    /// Begin to hash this host's own files at those paths, for a domain that is about to come
+    HASH_INCOMING = POST "/v2/hashes/incoming" as CONTROLLER_COMMAND,
+        fn hash_incoming(; takes ComparedFiles) gives_nothing;
     /// Mark a VM's disks, for its destination to verify
     MARK_DISKS = POST "/v2/disks" as CONTROLLER_COMMAND, fn mark_disks(; takes Attempt) lists Image;
     /// Remove those marks

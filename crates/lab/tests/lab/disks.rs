@@ -1,5 +1,6 @@
 //! Local disks that a move copies: their space, their partial copies, and the files that they leave.
 
+mod bases;
 mod kept;
 
 use std::fs;

@@ -7,7 +7,6 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -15,10 +14,8 @@ use rustix::fs::inotify::ReadFlags;
 
 use super::find_image;
 use super::handover::{FORBIDS, READS, RESIZES, WRITES};
+use super::hashes::{Seal, remember, sha256};
 use crate::storage::{Handle, Locked, Stat, Storage};
-
-/// Seconds for reading an image to its end. The controller waits for 120.
-pub const READ_TIMEOUT: &str = "90";
 
 /// A file that has been hashed, and is watched from before that until this is dropped.
 pub struct Hashed {
@@ -122,11 +119,15 @@ impl Hashed {
     pub fn confirm(&self) -> Result<(), String> {
         let has_its_hash = || {
             let mut history = self.history.lock();
+            // First, so that what is seen next holds for this seal too.
+            let seal = Seal::of(&self.storage, self.file)?;
             let (change, now) = self.look(&mut history)?;
             let is_sure = change == Change::None && self.watch.is_some();
             if !is_sure && sha256(&self.storage, self.file)? != self.sha256 {
                 return Ok(false);
             }
+            // libvirt has labelled the file since, which would have the next move read it again.
+            seal.filter(|_| is_sure).inspect(|&seal| remember(seal, &self.sha256));
             *history = History { then: now, events: ReadFlags::empty() };
             Ok(true)
         };
@@ -185,22 +186,12 @@ fn if_supported<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-pub(super) fn sha256(storage: &Storage, file: Handle) -> io::Result<String> {
-    let mut command = Command::new("timeout");
-    command.args([READ_TIMEOUT, "sha256sum", &storage.link_to(file)]).stdin(Stdio::null());
-    let output = command.output()?;
-    match (output.status.code(), output.stdout.get(..64)) {
-        (Some(0), Some(hash)) => Ok(String::from_utf8_lossy(hash).into()),
-        (Some(124), _) => Err(io::Error::other("it is too big to compare; use a shared one")),
-        _ => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs::{File, FileTimes};
     use std::io::{BufRead, BufReader, Write};
     use std::os::unix::fs::FileExt;
+    use std::process::{Command, Stdio};
     use std::time::{Duration, SystemTime};
 
     use tempfile::NamedTempFile;

@@ -14,12 +14,9 @@ use parking_lot::Mutex;
 use rustix::fs::{FileType, OFlags};
 
 use super::device;
-use super::hashed::{Hashed, sha256};
+use super::hashed::Hashed;
+use super::hashes::sha256;
 use crate::storage::{Handle, Locked, Stat, Storage, open_files};
-
-/// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
-const NETWORK: [&str; 11] =
-    ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
 
 const QCOW2: &[u8] = b"QFI\xfb";
 
@@ -526,9 +523,8 @@ pub fn place_id(image: &Stat) -> io::Result<String> {
 }
 
 fn network_inode(storage: &Storage, image: &Stat) -> io::Result<Option<String>> {
-    let kind = storage.file_system(image)?;
-    let is_network = |kind: &String| NETWORK.contains(&kind.split('.').next().unwrap_or_default());
-    Ok(kind.filter(is_network).map(|kind| format!("{kind} {} {}", image.inode, image.born)))
+    let (kind, is_network) = (storage.file_system(image)?, storage.is_on_network(image)?);
+    Ok(kind.filter(|_| is_network).map(|kind| format!("{kind} {} {}", image.inode, image.born)))
 }
 
 fn name_of(path: &Path) -> String {

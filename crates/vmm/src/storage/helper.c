@@ -22,7 +22,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -38,7 +38,7 @@ static long describe(int fd, int flags)
     struct statx file;
     /* Asking the server for mtime would make NFS write back the whole file first. */
     if (flags & AT_STATX_DONT_SYNC)
-        mask |= STATX_MTIME;
+        mask |= STATX_MTIME | STATX_CTIME;
     if (statx(fd, "", AT_EMPTY_PATH | flags, mask, &file) < 0)
         return -1;
     uint64_t words[] = {
@@ -52,6 +52,7 @@ static long describe(int fd, int flags)
         file.stx_mnt_id,
         file.stx_uid,
         file.stx_gid,
+        file.stx_ctime.tv_sec * 1000000000ULL + file.stx_ctime.tv_nsec,
     };
     memcpy(reply.words, words, sizeof words);
     return 0;
@@ -230,6 +231,15 @@ static long events(int fd)
     return length < 0 && errno != EAGAIN ? -1 : kinds;
 }
 
+/* The kernel grants a read lease only while nobody has the file open for writing. It is given up at once. */
+static long lease(const char *link)
+{
+    int fd = open(link, O_RDONLY | O_NONBLOCK);
+    long is_granted = fd >= 0 && fcntl(fd, F_SETLEASE, F_RDLCK) == 0;
+    close(fd);
+    return is_granted;
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
@@ -252,6 +262,7 @@ static long serve(int fd, int64_t number, char *path)
     case KEEP: return keep(fd, number);
     case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
     case EVENTS: return events(fd);
+    case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }
@@ -264,6 +275,8 @@ int main(void)
     close_range(3, ~0U, 0);
     /* The agent's end is this process's cue to tidy up, however the agent is ended. */
     signal(SIGPIPE, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGINT, SIG_IGN);
+    /* A writer that comes during a lease sends it. */
+    signal(SIGIO, SIG_IGN);
     struct pollfd agent = { STDIN_FILENO, POLLIN };
     while (poll(&agent, 1, markers ? IDLE_MS : -1) > 0 &&
            recv(STDIN_FILENO, &request, sizeof request, MSG_WAITALL) == sizeof request) {

@@ -33,6 +33,10 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 /// The paths on which a helper is stuck. They are not asked for again, or helpers would pile up.
 static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
+/// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
+const NETWORK: [&str; 11] =
+    ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
+
 const PATH_BYTES: usize = 4096;
 const REPLY_BYTES: usize = 88;
 
@@ -58,6 +62,7 @@ enum Operation {
     Keep,
     Watch,
     Events,
+    Lease,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -93,6 +98,8 @@ pub struct Stat {
     pub born: u64,
     /// In nanoseconds. Only [`Storage::cached_stat`] tells.
     pub modified: u64,
+    /// Its change time, likewise.
+    pub changed: u64,
     /// The ID of its mount.
     pub mount: u64,
     /// Its owner.
@@ -165,6 +172,13 @@ impl Storage {
         }
     }
 
+    /// Pins the same file in a new helper.
+    pub fn share(&self, file: Handle) -> io::Result<(Self, Handle)> {
+        let other = Self::spawn()?;
+        let (fd, _) = other.call(Operation::FindOpen, Handle(0), 0, self.link_to(file).as_ref())?;
+        Ok((other, Handle(fd)))
+    }
+
     /// Shares another process's open file, and with it that file's locks (`pidfd_getfd`).
     pub fn take(&self, pid: i32, fd: RawFd) -> io::Result<Handle> {
         self.on(Operation::Take, Handle(pid.into()), fd.into()).map(Handle)
@@ -187,10 +201,10 @@ impl Storage {
 
     fn stat_with(&self, file: Handle, flags: AtFlags) -> io::Result<Stat> {
         let (_, reply) = self.call(Operation::Stat, file, flags.bits().into(), Path::new(""))?;
-        let [mode, device, rdev, inode, bytes, born, modified, mount, user, group] =
+        let [mode, device, rdev, inode, bytes, born, modified, mount, user, group, changed] =
             std::array::from_fn(|index| u64::from_ne_bytes(reply.as_chunks().0[index]));
         let (kind, user, group) = (FileType::from_raw_mode(mode as u32), user as u32, group as u32);
-        Ok(Stat { kind, device, rdev, inode, bytes, born, modified, mount, user, group })
+        Ok(Stat { kind, device, rdev, inode, bytes, born, modified, changed, mount, user, group })
     }
 
     /// Opens a file that has been found.
@@ -246,6 +260,11 @@ impl Storage {
         self.on(Operation::Events, watch, 0).map(|kinds| ReadFlags::from_bits_retain(kinds as u32))
     }
 
+    /// `false` only if no process of this host has the file open for writing, or mapped so.
+    pub fn may_have_writer(&self, file: Handle) -> io::Result<bool> {
+        self.on(Operation::Lease, file, 0).map(|is_granted| is_granted == 0)
+    }
+
     /// Makes an empty file near `image`, which the helper removes when it ends.
     pub fn mark(&self, image: Handle, path: &Path) -> io::Result<Handle> {
         self.call(Operation::Mark, image, 0, path).map(|(fd, _)| Handle(fd))
@@ -275,6 +294,13 @@ impl Storage {
     /// The type of the file system that a file is on, such as `nfs4`.
     pub fn file_system(&self, file: &Stat) -> io::Result<Option<String>> {
         Ok(self.mount_of(file)?.map(|it| it.file_system))
+    }
+
+    /// Whether a file's inode number and times come from a server.
+    pub fn is_on_network(&self, file: &Stat) -> io::Result<bool> {
+        let is_network =
+            |kind: String| NETWORK.contains(&kind.split('.').next().unwrap_or_default());
+        Ok(self.file_system(file)?.is_some_and(is_network))
     }
 
     /// The mount that a file was found on.

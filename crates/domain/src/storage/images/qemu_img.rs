@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
-use decant_vmm::disks::READ_TIMEOUT;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::{Value, json};
 
@@ -14,6 +13,9 @@ use crate::storage::copies::long_reads::{await_blank, stamp};
 
 /// The exit code of `timeout`.
 const TIMED_OUT: i32 = 124;
+
+/// Seconds for reading an image to its end. The controller waits for 120.
+const READ_TIMEOUT: &str = "90";
 
 /// Seconds in which to find some data on a disk. A disk that is in use has some near its start.
 const GLANCE_TIMEOUT: &str = "5";

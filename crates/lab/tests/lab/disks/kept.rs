@@ -12,7 +12,7 @@ use crate::qemu::in_sandbox;
 
 impl Hosts {
     /// Runs a script among a host's local files.
-    fn locally(&self, host: &str, script: &str) -> Result<String> {
+    pub(super) fn locally(&self, host: &str, script: &str) -> Result<String> {
         self.0.script(host, &format!("cd {LOCAL}; {script}"))
     }
 
