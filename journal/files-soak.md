@@ -125,4 +125,5 @@ No write was lost, no key stayed, and no checkpoint broke. Both causes are fixed
 
 Eight fresh seeds of 80 moves, at a load of 20 to 45. Five passed, and 637 of the 640 moves were right. No write was lost, and no key stayed.
 In the other three (205194's move 25, 92874's 38 and 998253's 43) the move was refused at its start, with "libvirt migrates no domain that has a block job". That is SO11, and was not traced.
-We suspect a stale survey: since fc63b9c3 the agent looks only at domains that have changed between full scans. That commit gained no time, so reverting it is the first thing to try.
+The soak's judge takes a backup just before each move, and the controller refused from its host's last look, which can be 5 s old. We had suspected the partial scans of fc63b9c3, but those never pass over such a domain.
+`vm migrate` now waits, as it does for a VM that is settling, while the cause is one that passes by itself (`libvirt/job-just-ended.sh`).

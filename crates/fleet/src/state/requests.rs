@@ -259,6 +259,13 @@ impl Fleet {
         in_motion && moves.all(|record| record.outcome(|host| self.is_reachable(host)).0.is_over())
     }
 
+    /// Whether a host last found a VM unable to move, for a cause that passes by itself.
+    pub fn may_move_soon(&self, vm: &str) -> bool {
+        let answering = self.hosts_of(vm).map(|(_, host)| host).filter(|host| host.reachable);
+        let mut occupants = answering.flat_map(HostRecord::occupants);
+        occupants.any(|(spec, _)| spec.name == vm && spec.may_move_soon())
+    }
+
     /// Finds a destination for a VM, or checks the `wanted` one.
     pub fn plan_move(&self, vm: &str, wanted: Option<&str>) -> Result<ProposedMove, Error> {
         let (target, _) = self.select(vm, is_alive)?;

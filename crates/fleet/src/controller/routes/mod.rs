@@ -36,7 +36,7 @@ use super::{Setup, revocations};
 use crate::state::{self, Fleet};
 use crate::store::Store;
 
-/// How long a request to move a VM waits for the hosts of its last move to tidy up.
+/// How long a request to move a VM waits for its hosts to tidy up, or to look at it again.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a watch waits for the second host's statistics. A source that is cut off from its
 /// destination may not learn of the end for much longer.
@@ -302,9 +302,11 @@ async fn plan_move(
 }
 
 /// A move ends at one host's report, so the next may be asked for before the other host's has come.
-/// After the timeout the request is judged as things stand.
+/// Likewise a backup may have ended since its host last looked. After the timeout the request is judged
+/// as things stand.
 async fn wait_until_settled(leader: &Leader, vm: &str) {
-    let settled = leader.until(Duration::ZERO, |fleet| (!fleet.is_settling(vm)).then_some(()));
+    let is_settled = |fleet: &Fleet| !(fleet.is_settling(vm) || fleet.may_move_soon(vm));
+    let settled = leader.until(Duration::ZERO, |fleet| is_settled(fleet).then_some(()));
     let _ = tokio::time::timeout(SETTLE_TIMEOUT, settled).await;
 }
 
