@@ -21,10 +21,15 @@ So before its pause every source raises a *start blocker*, a directory in the pl
 libvirt can neither restore nor remove it, so every start of the definition fails. The hook looks for it too, which bars `virsh create` and `restore`.
 A tester of the fix found that such a guest's disk was then renamed at its next stop. The record now names its QEMU, and does not outlast another's start.
 
-**Still open,** as in 0.3.0. libvirt undefines a domain only while its blocker is down. If the source's agent dies between those two calls, `virsh start` works until the next agent looks.
-Only a move whose Confirm has not removed the definition gets there. A disk that has been renamed fails that start, and so does one that the guest has locked elsewhere; stale UEFI variables and TPM state do not.
-[The ledger's model](ledger.md#the-model) shows it, in `known_issue_f5_…`. Not tried: swap the directory for a file with a wrong magic number, which libvirt should refuse to restore, and can remove within the undefine.
+libvirt undefines a domain only while its blocker is down. An agent that died between those two calls left `virsh start` working, on stale UEFI variables and TPM state.
+So a directory in the place of QEMU's pid file stands in for that one call: libvirt cannot remove it, and starts nothing. It is in `/run`, so the definition's file is removed first, and synced.
+An active domain has a pid file. So a source that has lost its job no longer undefines before it kills QEMU, which dated from before the blocker.
+
+| option | why not |
+| --- | --- |
+| A save image with a wrong magic number, which the undefine removes | As we remember libvirt 11, it takes that for a corrupt image, removes it and boots. `virsh start --force-boot` removes any file. Not run. |
+| Define an unstartable domain first | That needs the definition unlocked, so it could overwrite a tenant's define. |
 
 **Cost.** One sync of a directory in the pause of a move that copies disks, and one in that of QEMU's stream.
 
-**Test.** `libvirt/lost-with-local-disk.sh`, also with `power-cut unattended` and `restarted`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.
+**Test.** `libvirt/killed-in-undefine.sh`; `libvirt/lost-with-local-disk.sh`, also with `power-cut unattended` and `restarted`, and `a_guest_that_dies_in_its_handover_…` in `lab/tests/lab/kills/mirror.rs`.

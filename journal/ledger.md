@@ -56,7 +56,7 @@ It has no caller of the proxy, no operator who removes a blocker, and no second 
 
 - At first its operator never discarded a source whose guest had not run. The second test showed that: the entry for unwritten variables seemed to need no sync.
 - libvirt undefines only while the blocker is down. With a crash at that moment, the old order let a guest start on its stale disk, so the disks are now renamed first.
-  That moment stays open, until the agent is back, for a guest's own variables and TPM, and for a disk that is not mounted or cannot be renamed. That is what is left of [F5](bug-f5-start-on-a-stale-disk.md).
+  That left a moment open for a guest's own variables and TPM, which [a stand-in for the blocker](bug-f5-start-on-a-stale-disk.md) has since closed.
 
 ## What stayed outside
 

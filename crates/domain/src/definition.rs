@@ -286,11 +286,15 @@ fn undefine_locked(
     let failed = |error| Error::failed("be undefined", error);
     if connection.is_persistent(domain).map_err(failed)? {
         let is_active = connection.is_active(domain).map_err(failed)?;
-        if is_active || !is_unchanged(domain, stamp)? {
+        // An earlier try has removed only the file.
+        let is_half_gone = Stamp::of(domain)? == Stamp::Absent;
+        if is_active || !(is_half_gone || is_unchanged(domain, stamp)?) {
             tracing::warn!(vm = domain.name, "keeping a definition that is newer than the move");
             return Ok(false);
         }
-        match start_blocker::undefine(connection, domain) {
+        let undefined =
+            start_blocker::undefine(connection, (domain, &file_of(domain)), Connection::undefine);
+        match undefined.map_err(|error| Error::failed("be undefined", error))? {
             Err(error) if error.is_invalid() => {
                 tracing::warn!(vm = domain.name, %error, "keeping a definition that libvirt will not remove");
                 return Ok(false);

@@ -379,9 +379,9 @@ impl DomainQemu {
 const PID_FILE_ESCAPES: [(&str, &str); 5] =
     [("&", "&amp;"), ("<", "&lt;"), (">", "&gt;"), ("'", "&apos;"), ("\"", "&quot;")];
 
-fn pid_file(domain: &Domain) -> PathBuf {
+fn pid_file(name: &str) -> PathBuf {
     let escape = |name: String, (plain, entity): &(&str, &str)| name.replace(plain, entity);
-    let name = PID_FILE_ESCAPES.iter().fold(domain.name.clone(), escape);
+    let name = PID_FILE_ESCAPES.iter().fold(name.to_owned(), escape);
     Path::new(STATUS_DIR).join(format!("{name}.pid"))
 }
 
@@ -394,7 +394,7 @@ pub fn name_of_pid_file(file_name: &str) -> Option<String> {
 /// A domain's QEMU, if it has one.
 pub fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
     let find = || {
-        let pid = fs::read_to_string(pid_file(domain))?;
+        let pid = fs::read_to_string(pid_file(&domain.name))?;
         let Some(process) = pid.trim().parse().ok().map(Process::adopt).transpose()?.flatten()
         else {
             return Ok(None);
@@ -405,8 +405,10 @@ pub fn find_qemu(domain: &Domain) -> io::Result<Option<Process>> {
         let is_its_qemu = String::from_utf8_lossy(&arguments).contains(&wanted);
         io::Result::Ok(Some(process).filter(|process| is_its_qemu && process.is_alive()))
     };
+    use io::ErrorKind::{IsADirectory, NotFound};
     match find() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        // A directory is a start blocker's stand-in.
+        Err(error) if matches!(error.kind(), NotFound | IsADirectory) => Ok(None),
         found => found,
     }
 }

@@ -3,13 +3,18 @@
 //! The blocker is a directory in the place of the domain's managed save image. libvirt can neither restore
 //! nor remove that, so every start fails, `libvirt-guests`' at a boot too. It outlasts a power
 //! cut, and needs neither the agent nor a hook. See `journal/bug-f5-start-on-a-stale-disk.md`.
+//!
+//! libvirt undefines no domain that has such an image. For that call a *stand-in* takes over: a directory in
+//! the place of QEMU's pid file, which fails every start too, but goes with the power.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use decant_hold::Point;
 use decant_libvirt::{Connection, Domain, Error};
 
 use crate::durable::{self, entries, unless_missing};
+use crate::{STATUS_DIR, name_of_pid_file, pid_file};
 
 const MANAGED_SAVE_DIR: &str = "/var/lib/libvirt/qemu/save";
 
@@ -18,13 +23,16 @@ pub(crate) fn managed_save_of(domain: &Domain) -> PathBuf {
 }
 
 pub(crate) fn is_up(domain: &Domain) -> bool {
-    managed_save_of(domain).is_dir()
+    managed_save_of(domain).is_dir() || pid_file(&domain.name).is_dir()
 }
 
 /// The name of each domain whose blocker is up.
 pub(crate) fn names() -> Vec<String> {
     let name = |path: PathBuf| Some(path.file_name()?.to_str()?.strip_suffix(".save")?.to_owned());
-    entries(MANAGED_SAVE_DIR).filter(|path| path.is_dir()).filter_map(name).collect()
+    let stand_in = |path: PathBuf| name_of_pid_file(path.file_name()?.to_str()?);
+    let directories = |parent| entries(parent).filter(|path| path.is_dir());
+    let lasting = directories(MANAGED_SAVE_DIR).filter_map(name);
+    lasting.chain(directories(STATUS_DIR).filter_map(stand_in)).collect()
 }
 
 /// Raises the blocker, unless it is up. It is not synced.
@@ -42,12 +50,12 @@ pub(crate) fn raise(domain: &Domain) -> io::Result<()> {
 
 /// As [`raise`], for a blocker that must outlast a power cut.
 pub(crate) fn raise_synced(domain: &Domain) -> io::Result<()> {
-    if is_up(domain) { Ok(()) } else { raise(domain).and_then(|()| sync()) }
+    if managed_save_of(domain).is_dir() { Ok(()) } else { raise(domain).and_then(|()| sync()) }
 }
 
 /// Says whether the blocker was up. It is not synced.
 pub(crate) fn lower(name: &str) -> bool {
-    fs::remove_dir(path_of(name)).is_ok()
+    fs::remove_dir(path_of(name)).is_ok() | fs::remove_dir(pid_file(name)).is_ok()
 }
 
 /// Call it once a blocker is down. A libvirtd that has started meanwhile still takes it for an image.
@@ -62,11 +70,38 @@ pub(crate) fn clear_flag(connection: &mut Connection, domain: &Domain) {
     }
 }
 
-/// Removes the domain's definition, which libvirt refuses while the blocker is up.
-pub(crate) fn undefine(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
-    let was_up = lower(&domain.name);
+/// Has libvirt `undefine` the domain, with no moment at which a blocked one could start. Its definition's
+/// `file` goes first, since a power cut takes the stand-in away, and is back if libvirt refuses for good.
+pub(crate) fn undefine(
+    connection: &mut Connection,
+    (domain, file): (&Domain, &Path),
+    undefine: fn(&mut Connection, &Domain) -> Result<(), Error>,
+) -> io::Result<Result<(), Error>> {
+    let (was_up, stand_in) = (is_up(domain), pid_file(&domain.name));
+    let mut text = None;
+    if was_up {
+        // A later QEMU has a file there.
+        if !stand_in.exists() {
+            fs::create_dir(&stand_in)?;
+        }
+        // A link is to a fleeting definition, which goes with the power too.
+        if file.is_file() && !file.is_symlink() {
+            text = Some(fs::read(file)?);
+            fs::remove_file(file).and_then(|()| durable::sync_parent(file))?;
+        }
+        _ = fs::remove_dir(managed_save_of(domain));
+    }
     clear_flag(connection, domain);
-    connection.undefine(domain).inspect_err(|_| _ = was_up.then(|| raise(domain)))
+    Point::BeforeUndefine.wait(&domain.name, || false);
+    let outcome = undefine(connection, domain);
+    if let (true, Err(error)) = (was_up, &outcome) {
+        raise_synced(domain)?;
+        if let Some(text) = text.filter(|_| error.is_invalid()) {
+            durable::create(file, &text, durable::PRIVATE)?;
+        }
+    }
+    _ = fs::remove_dir(stand_in);
+    Ok(outcome)
 }
 
 /// Makes the blockers outlast a power cut as they are now, up or down.

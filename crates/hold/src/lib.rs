@@ -43,6 +43,8 @@ pub enum Point {
     Postcopy,
     /// The destination has every page, and the source is about to end its copy by Confirm. Only a domain has this.
     BeforeConfirm,
+    /// Confirm has not removed a domain's definition, and libvirt is about to be asked to.
+    BeforeUndefine,
 }
 
 impl Point {

@@ -75,9 +75,9 @@ pub(crate) fn is_expected(domain: &Domain) -> bool {
 /// Removes the domain's definition, fleeting or not.
 pub(crate) fn withdraw(connection: &mut Connection, domain: &Domain) -> io::Result<()> {
     if connection.is_persistent(domain).map_err(io::Error::other)? {
-        start_blocker::lower(&domain.name);
-        start_blocker::clear_flag(connection, domain);
-        connection.undefine_with_snapshots(domain).map_err(io::Error::other)?;
+        let undefine = Connection::undefine_with_snapshots;
+        start_blocker::undefine(connection, (domain, &file_of(domain)), undefine)?
+            .map_err(io::Error::other)?;
         definition::sync().map_err(io::Error::other)?;
     } else if is_fleeting(domain) {
         fs::remove_file(file_of(domain))?;

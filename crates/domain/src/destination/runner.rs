@@ -16,7 +16,7 @@ use serde_json::json;
 use super::{Arrival, Carrier, Waiting, added_disks, ending, fleeting, seal};
 use crate::carrier::protection::Protection;
 use crate::carrier::{emulator, flash};
-use crate::definition::{self, Stamp};
+use crate::definition::{self, Stamp, file_of};
 use crate::guest_events::arrival::before_resume;
 use crate::ledger;
 use crate::machine::destination::{Answer, Call, Facts, Goal, Outcome, Step, next};
@@ -133,8 +133,10 @@ impl Arrival {
         let status = read_status(domain).ok();
         let own_pid = identity.split(' ').next().and_then(|pid| pid.parse().ok());
         let status = status.as_ref();
+        let is_incoming = status.is_some_and(Status::is_incoming);
+        let are_starts_blocked = are_starts_blocked(domain);
         Evidence {
-            is_incoming: status.is_some_and(Status::is_incoming),
+            is_incoming,
             is_being_taken: status.is_some_and(|status| status.job.is_some()),
             events,
             has_all_events: self.has_all_events.load(Relaxed),
@@ -153,7 +155,11 @@ impl Arrival {
                     })
                 }
             },
-            are_starts_blocked: ending.is_some() && are_starts_blocked(domain),
+            are_starts_blocked: ending.is_some() && are_starts_blocked,
+            // A Finish that is under way may yet write a definition.
+            is_startable: ending.is_some()
+                && !are_starts_blocked
+                && (is_incoming || file_of(domain).exists()),
         }
     }
 }
@@ -231,9 +237,8 @@ impl Runner<'_> {
             Call::GetState => return Ok(Answer::State(self.connection()?.state(domain)?)),
             Call::Look => return Ok(Answer::Evidence(arrival.look())),
             Call::ReadJob => {
-                return Ok(Answer::IsIncoming(
-                    read_status(domain).is_ok_and(|status| status.is_incoming()),
-                ));
+                let is_incoming = read_status(domain).is_ok_and(|status| status.is_incoming());
+                return Ok(Answer::IsIncoming(is_incoming && are_starts_blocked(domain)));
             }
             Call::FollowEvents if copy.was_resumed().is_some() => {}
             Call::FollowEvents => {

@@ -22,7 +22,7 @@ const REPORT_BYTES: u64 = 16 << 10;
 pub(crate) fn why_not(domain: &Domain, xml: &DomainXml<'_>) -> Option<String> {
     let state = xml.tpm_state()?;
     let log = Path::new(LOG_DIRECTORY).join(format!("{}-swtpm.log", domain.name));
-    has_failed(&log, (&state, &crate::pid_file(domain))).ok()?.then(|| {
+    has_failed(&log, (&state, &crate::pid_file(&domain.name))).ok()?.then(|| {
         format!(
             "its TPM is in failure mode, as after a full disk, and no other host can load that \
              state (see {}); make room for {}, and reboot the guest, whose TPM fails until then",

@@ -99,7 +99,8 @@ pub(crate) enum Call {
     GetState,
     /// Answers [`Answer::Evidence`], and never fails.
     Look,
-    /// Answers [`Answer::IsIncoming`] from libvirtd's status file, and never fails.
+    /// Answers [`Answer::IsIncoming`] from libvirtd's status file, and never fails. With no start blocker
+    /// the answer is no, since a start could follow it.
     ReadJob,
     /// Subscribes to the domain's events if they were lost, and notes the gap.
     FollowEvents,

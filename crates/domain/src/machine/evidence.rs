@@ -22,6 +22,8 @@ pub(crate) struct Evidence {
     pub is_restarted: Option<bool>,
     /// Whether QEMU has ended under a start blocker. The last release raised none.
     pub are_starts_blocked: bool,
+    /// Whether QEMU has ended, and has left a definition that no blocker guards. A start may follow any look.
+    pub is_startable: bool,
 }
 
 /// Why libvirt has ended a QEMU after Finish had begun.
@@ -62,7 +64,8 @@ impl Evidence {
             Self { events: Some(true), .. }
             | Self { is_restarted: Some(true), .. }
             | Self { ending: Some(Ending::Saved | Ending::Migrated), .. } => Use::Seen,
-            Self { is_restarted: None, are_starts_blocked: false, .. } => Use::Unknown,
+            Self { is_restarted: None, are_starts_blocked: false, .. }
+            | Self { is_startable: true, .. } => Use::Unknown,
             Self { is_incoming: true, .. } => Use::Never,
             Self { ending: None, .. } if self.seal(ledger) == Some(false) => Use::Seen,
             Self { ending: Some(Ending::Aborted), .. } => Use::Never,

@@ -40,6 +40,7 @@ impl Host {
             ending: if let Qemu::Ended(ending) = qemu { Some(ending) } else { None },
             is_restarted: Some(is_restarted),
             are_starts_blocked: false,
+            is_startable: false,
         }
     }
 

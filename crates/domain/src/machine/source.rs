@@ -225,8 +225,6 @@ pub(crate) enum Call {
     Confirm {
         undefines: bool,
     },
-    /// Removes the locked definition while QEMU lives.
-    UndefineActive,
     Kill,
     AwaitCleanup,
     /// After Confirm libvirt says that the last job completed, but only to the first who asks.
@@ -616,7 +614,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// The definition goes before QEMU, or a `virsh start` that waits for the job would boot the domain again.
+    /// With no job the definition outlasts QEMU, and the start blocker guards it meanwhile.
     fn confirm(&mut self, undefines: bool) -> Flow {
         self.join()?;
         if self.may_run_elsewhere() && self.ask(Question::HasReloadedBitmaps)? {
@@ -626,9 +624,6 @@ impl Attempt<'_> {
         let undefines = undefines && self.ask(Question::LockDefinition)?;
         if self.confirms(Call::Confirm { undefines })? {
             return Ok(());
-        }
-        if undefines {
-            self.call(Call::UndefineActive)?;
         }
         self.call(Call::Kill)
     }

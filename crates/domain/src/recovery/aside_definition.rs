@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use decant_libvirt::{Connection, Domain};
 
-use crate::definition::{self, Stamp};
+use crate::definition::{self, Stamp, file_of};
 use crate::ledger::reserve::with_room;
 use crate::storage::files::own_files::OwnFiles;
 
@@ -39,7 +39,7 @@ pub(crate) fn remove(libvirt: &mut Connection, domain: &Domain, saved: &Path) ->
 /// Saves and removes the definition of a domain that must not start. One that libvirt keeps gets `title`.
 pub(crate) fn retire(libvirt: &mut Connection, domain: &Domain, title: &str) -> io::Result<()> {
     let Some((saved, _)) = save(libvirt, domain)? else { return Ok(()) };
-    // The blocker is down while libvirt undefines it, and libvirt keeps one that has snapshots.
+    // libvirt keeps one that has snapshots.
     let unstartable = definition::unstartable(domain, &format!("<title>{title}</title>"));
     libvirt.define(&unstartable).map_err(io::Error::other)?;
     definition::sync().map_err(io::Error::other)?;
@@ -52,7 +52,8 @@ pub(crate) fn put_back(
     domain: &Domain,
     (saved, checkpoints): (&Path, &[PathBuf]),
 ) -> io::Result<()> {
-    if !libvirt.is_persistent(domain).map_err(io::Error::other)? {
+    // An undefine that was cut short has removed only the file.
+    if !(libvirt.is_persistent(domain).map_err(io::Error::other)? && file_of(domain).exists()) {
         libvirt.define(&fs::read_to_string(saved)?).map_err(io::Error::other)?;
         definition::sync().map_err(io::Error::other)?;
     }

@@ -397,11 +397,6 @@ impl Caller for Runner<'_> {
                     confirmed => Ok(confirmed.map(|()| Answer::Is(true))?),
                 };
             }
-            Call::UndefineActive if !self.connection()?.is_persistent(domain)? => {}
-            Call::UndefineActive => {
-                start_blocker::undefine(self.connection()?, domain)?;
-                definition::unlock(domain)?;
-            }
             Call::Kill => job::kill_copy(self.connection()?, domain, copy.process()?)?,
             Call::AwaitCleanup => copy.await_cleanup()?,
             Call::ForgetJob => {

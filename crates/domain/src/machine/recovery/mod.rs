@@ -70,8 +70,7 @@ pub(crate) enum Step {
     /// Sets aside only the guest's state.
     LeaveToCaller,
     SetAsideDisks,
-    /// Removes the definition of a domain that has left, unless someone has written it since. The
-    /// blocker is down meanwhile, so the disks go first.
+    /// Removes the definition of a domain that has left, unless someone has written it since.
     Undefine,
     /// Turns off the autostart of one that is to stay.
     KeepDefinition,

@@ -43,8 +43,8 @@ struct Case {
     is_awkward: bool,
     /// An entry that is written with no sync, to show that it needs one.
     unsynced: fn(&Entry) -> bool,
-    /// Whether a pass may die in any undefine of a source's, and not only where a disk's new name guards that.
-    dies_unguarded: bool,
+    /// Whether an undefine has a stand-in for its blocker, to show that it needs one.
+    has_stand_in: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -327,16 +327,21 @@ impl Host {
         self.append(Entry::Word { id: id(), is_elsewhere: is_at_source != self.case.is_source });
     }
 
-    /// libvirt undefines only while the blocker is down.
-    fn may_die_in_undefine(&self) -> bool {
-        let mut disks = self.ledger().departure.iter().flat_map(|leaving| &leaving.disks);
-        let is_guarded = !(self.case.has_state || self.case.is_awkward)
-            && self.is_mounted
-            && !disks.any(|disk| disk.is_missing);
-        matches!(
-            next(self.last_step, self.ledger(), self.seen()),
-            Some(Step::Undefine | Step::ClearOut)
-        ) && (is_guarded || self.case.dies_unguarded)
+    fn is_undefine_next(&self) -> bool {
+        let next = next(self.last_step, self.ledger(), self.seen());
+        let is_saved = self.ledger().departure.iter().any(|leaving| leaving.saved.is_some());
+        self.definition != Definition::None
+            && self.qemu.is_none()
+            && (next == Some(Step::Undefine) || next == Some(Step::ClearOut) && is_saved)
+    }
+
+    /// Only libvirtd's memory has the definition, and only the stand-in blocks it.
+    fn die_in_undefine(&mut self) {
+        if self.is_blocked[0] {
+            self.is_blocked = [self.case.has_stand_in, false];
+            self.definition = Definition::Fleeting;
+        }
+        self.last_step = None;
     }
 
     fn successors(&self) -> Vec<Self> {
@@ -354,8 +359,8 @@ impl Host {
                 });
             } else {
                 add(&|host| host.recover(choice));
-                if self.may_die_in_undefine() {
-                    add(&|host| (host.is_blocked[0], host.last_step) = (false, None));
+                if self.is_undefine_next() {
+                    add(&Self::die_in_undefine);
                 }
                 add(&|host| host.hear(choice || !(host.has_crossed || host.is_moves_definition)));
             }
@@ -456,13 +461,10 @@ impl Host {
 }
 
 /// How many states there are, or the first that breaks a promise.
-fn explore(
-    unsynced: fn(&Entry) -> bool,
-    dies_unguarded: bool,
-) -> Result<usize, (Broken, Box<Host>)> {
+fn explore(unsynced: fn(&Entry) -> bool, has_stand_in: bool) -> Result<usize, (Broken, Box<Host>)> {
     let case = |bits: u8| {
         let [is_source, has_disk, has_state, is_awkward] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
-        Case { is_source, has_disk, has_state, is_awkward, unsynced, dies_unguarded }
+        Case { is_source, has_disk, has_state, is_awkward, unsynced, has_stand_in }
     };
     let (mut open, mut known) = (Vec::from_iter((0..16).map(case).map(Host::new)), HashSet::new());
     while let Some(host) = open.pop() {
@@ -476,7 +478,7 @@ fn explore(
 
 #[test]
 fn promises_hold() {
-    println!("{} states", explore(|_| false, false).unwrap());
+    println!("{} states", explore(|_| false, true).unwrap());
 }
 
 #[test]
@@ -487,12 +489,11 @@ fn each_sync_in_the_pause_is_needed() {
         |entry| matches!(entry, Entry::Unwritten(_)),
     ];
     for (index, unsynced) in entries.into_iter().enumerate() {
-        assert!(explore(unsynced, false).is_err(), "entry {index} needs none");
+        assert!(explore(unsynced, true).is_err(), "entry {index} needs none");
     }
 }
 
 #[test]
-#[should_panic(expected = "Startable")]
-fn known_issue_f5_no_start_between_the_blockers_end_and_the_definitions() {
-    explore(|_| false, true).map_err(|(broken, _)| broken).unwrap();
+fn an_undefine_needs_its_stand_in() {
+    assert!(matches!(explore(|_| false, false), Err((Broken::Startable, _))));
 }

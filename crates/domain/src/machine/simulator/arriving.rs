@@ -144,6 +144,8 @@ impl Arriving {
                 .then_some(self.has_later_qemu)
                 .filter(|&is_active| is_active || !self.was_restarted),
             are_starts_blocked: self.is_blocked && !self.is_alive(),
+            is_startable: !(self.is_blocked || self.is_alive())
+                && (self.definition != Definition::None || self.is_incoming()),
         }
     }
 

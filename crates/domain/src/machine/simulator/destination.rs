@@ -364,7 +364,9 @@ impl Destination {
                 let seen = self.host.evidence(self.ledger.has_finish_begun, has_all_events);
                 return Ok(Answer::Evidence((self.tamper)(seen)));
             }
-            Call::ReadJob => return Ok(Answer::IsIncoming(self.host.is_incoming())),
+            Call::ReadJob => {
+                return Ok(Answer::IsIncoming(self.host.is_incoming() && self.host.is_blocked));
+            }
             Call::FollowEvents if self.host.was_resumed().is_none() => {
                 self.agent().has_all_events = false;
                 self.host.events = self.host.is_up().then(Events::default);

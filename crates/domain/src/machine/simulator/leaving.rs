@@ -164,7 +164,6 @@ impl Leaving {
                 self.autostart = call != Call::TurnAutostartOff && self.definition.is_some();
                 self.has_autostart_link = self.autostart;
             }
-            Call::UndefineActive => self.undefine(),
             _ if !has_qemu => return None,
 
             Call::Begin => {

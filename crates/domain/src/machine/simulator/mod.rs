@@ -192,7 +192,7 @@ fn finds_a_call_that_a_source_leaves_out() {
 #[test]
 fn finds_a_false_witness() {
     use Promise::*;
-    let cases: [(Promise, Tamper); 7] = [
+    let cases: [(Promise, Tamper); 8] = [
         (OneCopy, |seen| Evidence {
             events: seen.events.or(Some(false)),
             has_all_events: true,
@@ -204,7 +204,9 @@ fn finds_a_false_witness() {
             ..seen
         }),
         (OneCopy, |seen| Evidence { ending: seen.ending.map(|_| Ending::Other), ..seen }),
-        (OneCopy, |seen| Evidence { is_restarted: Some(false), ..seen }),
+        (OneCopy, |seen| Evidence { is_restarted: Some(false), is_startable: false, ..seen }),
+        // SO10.
+        (OneCopy, |seen| Evidence { is_startable: false, ..seen }),
         (StaysSuspended, |seen| Evidence { has_seal: None, ..seen }),
         (NoLostGuest, |seen| Evidence { has_seal: Some(false), ..seen }),
         (NoNeedlessDoubt, |seen| Evidence { events: None, ..seen }),

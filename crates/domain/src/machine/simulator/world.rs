@@ -15,7 +15,6 @@ use super::source::{Listed, Source};
 use super::{Command, Promise, Tamper};
 use crate::End;
 use crate::machine::Ending;
-use crate::machine::destination::Step::Weigh;
 use crate::machine::source::{Call, Goal, Next};
 use crate::record::Pause;
 
@@ -167,7 +166,12 @@ impl World {
                 is_discarded && source.is_alive() && !is_used && !destination.has_passed_checks,
                 Promise::NoLostGuest,
             ),
-            (source.listed == Listed::Held && !self.dice.has_had_fault, Promise::NoNeedlessDoubt),
+            // An upgrade has ended the agent that prepared an inherited move.
+            (
+                source.listed == Listed::Held
+                    && !(self.dice.has_had_fault || self.destination.is_inherited),
+                Promise::NoNeedlessDoubt,
+            ),
             (here.is_edited && here.definition.is_none(), Promise::Defined),
         ]
         .into_iter()
@@ -489,11 +493,8 @@ impl World {
                 let command = self
                     .dice
                     .pick(&[Resume, Resume, Suspend, Suspend, Save, Migrate, Destroy, Start]);
-                // Without a blocker, nothing can stop a start that comes after the last look.
-                let mut attempts = destination.agent.iter().flat_map(|agent| &agent.attempts);
-                let is_too_late = attempts.any(|attempt| attempt.step == Weigh)
-                    || destination.step.is_over()
-                    || !destination.ledger.has_finish_begun;
+                // Without a blocker, nothing keeps a start from a host that is in doubt.
+                let is_too_late = destination.step.is_over();
                 if !(matches!(command, Start) && destination.is_inherited && is_too_late) {
                     host.obey(command);
                     self.dice.tell("  the destination's tenant", command);
