@@ -2,11 +2,12 @@
 
 OUT := ../target/guests
 
-all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/linux.initrd $(OUT)/orphaned-locks.so
+all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/disk.elf $(OUT)/linux.initrd $(OUT)/orphaned-locks.so
 
 $(OUT)/metal.elf: PROGRAM := metal/work.c
 $(OUT)/replay.elf: PROGRAM := metal/replay.c
-$(OUT)/metal.elf $(OUT)/replay.elf: $(wildcard metal/*)
+$(OUT)/disk.elf: PROGRAM := metal/disk.c
+$(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/disk.elf: $(wildcard metal/*)
 	mkdir -p $(OUT)
 	$(CC) -O2 -Wall -Wextra -ffreestanding -nostdlib -static -fno-pie -no-pie -mgeneral-regs-only \
 		-fno-stack-protector -fcf-protection=none -fno-asynchronous-unwind-tables \

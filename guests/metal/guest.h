@@ -1,4 +1,4 @@
-/* What work.c and replay.c share: the mailbox, and pages that carry a checksum.
+/* What work.c, replay.c and disk.c share: the mailbox, and pages that carry a checksum.
  *
  * The host gives its orders and reads the tallies in the mailbox, which the lab's `qemu/metal` mirrors. */
 
@@ -24,7 +24,8 @@ struct orders {
     u64 preloaded;      /* the pages hold the host's data; then parts must be 1, and reads 0 */
     u64 script_steps;   /* replay.c: the operations in each vCPU's script */
     u64 first_data_page; /* replay.c: the first page after the scripts */
-    u64 unused[4];
+    u64 seed;           /* disk.c: of its writes */
+    u64 unused[3];
 };
 
 struct tally {
@@ -61,7 +62,7 @@ static u64 word(u64 number, u64 version, u64 index)
     return scramble((number << 38 | version << 9 | index) * 0x9e3779b97f4a7c15);
 }
 
-static u64 checksum(u64 number)
+static inline u64 checksum(u64 number)
 {
     const u64 *page = locate(number);
     u64 sum = word(number, page[VERSION], 0);
@@ -70,7 +71,7 @@ static u64 checksum(u64 number)
     return sum;
 }
 
-static void stamp_preloaded(u64 number, u64 version)
+static inline void stamp_preloaded(u64 number, u64 version)
 {
     locate(number)[VERSION] = version;
     locate(number)[CHECKSUM] = checksum(number);

@@ -157,6 +157,13 @@ pub enum Command {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// One run of `bench disks`
+    #[command(hide = true)]
+    DisksRun {
+        trial: String,
+        #[command(flatten)]
+        testbed: Testbed,
+    },
     /// Run the engine's state machines through seeded faults, without root; see docs/simulator.md
     Simulate {
         /// The seed of the first run. Each further run takes the next
@@ -395,6 +402,20 @@ pub enum Bench {
     Drain {
         #[command(flatten)]
         settings: bench::drain::Settings,
+        /// Print the medians and every run, as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test [default: the `decant` beside this one]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+        /// Keep the daemons' logs of the last run in this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        logs: Option<PathBuf>,
+    },
+    /// Drain a domain that has a local disk, with decant and with a tuned virsh in turn
+    Disks {
+        #[command(flatten)]
+        settings: bench::disks::Settings,
         /// Print the medians and every run, as one JSON object
         #[arg(long)]
         json: bool,

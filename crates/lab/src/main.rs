@@ -164,6 +164,17 @@ fn execute(command: Command) -> Result<ExitCode> {
             println!("{}", serde_json::to_string(&run)?);
             Ok(ExitCode::SUCCESS)
         }
+        Command::Bench { other: Some(Bench::Disks { settings, json, decant, logs }), .. } => {
+            let mut options = Subject { plaintext: false, decant }.options()?;
+            options.logs = logs.unwrap_or(options.logs);
+            let report = bench::disks::bench(&settings, &options)?;
+            print(&report, report.ok, json)
+        }
+        Command::DisksRun { trial, testbed } => {
+            let run = bench::disks::run_one(&serde_json::from_str(&trial)?, testbed.options()?)?;
+            println!("{}", serde_json::to_string(&run)?);
+            Ok(ExitCode::SUCCESS)
+        }
         Command::ChaosRun { recipe, run, testbed } => {
             let report = chaos::run_one(recipe, run, testbed.options()?)?;
             progress(&report);

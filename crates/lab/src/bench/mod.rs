@@ -5,10 +5,12 @@
 
 mod contender;
 pub mod copy;
+pub mod disks;
 mod domain;
 pub mod drain;
 mod native;
 mod plot;
+mod qemu_tls;
 mod qemus;
 mod results;
 mod sandboxed;

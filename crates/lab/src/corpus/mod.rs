@@ -19,6 +19,9 @@ pub use dump::{Dump, RUN_PAGES};
 use crate::threads::side_by_side;
 use crate::workload::Contents;
 
+/// The recipe that makes a disk, and no dump of memory.
+const DISK: &str = "disk";
+
 /// Makes these dumps ready for [`open`], side by side, and first builds any that the cache lacks.
 /// `lab` is the lab's working directory. A build needs the machine's own network.
 pub fn load<'a>(lab: &Path, wanted: impl IntoIterator<Item = &'a Contents>) -> Result<()> {
@@ -37,6 +40,11 @@ pub fn load<'a>(lab: &Path, wanted: impl IntoIterator<Item = &'a Contents>) -> R
         .with_context(|| format!("loading the dump `{contents}`"))
     })
     .map(drop)
+}
+
+/// Returns the image of a real server's disk, under zstd, and first builds it if the cache lacks it.
+pub fn disk() -> Result<PathBuf> {
+    cache::build_missing([DISK].into_iter()).map(|()| cache::path(DISK))
 }
 
 /// The dump that [`load`] made ready, or `None` for random contents.

@@ -32,11 +32,23 @@ impl MetalDomain<'_> {
         memory_mib: u64,
         image: &str,
     ) -> Result<Mailbox> {
+        self.start_with(rig, host, memory_mib, image, "")
+    }
+
+    /// The same, with the XML of more devices.
+    pub fn start_with(
+        self,
+        rig: &Rig,
+        host: &str,
+        memory_mib: u64,
+        image: &str,
+        devices: &str,
+    ) -> Result<Mailbox> {
         ensure!(Path::new("/dev/kvm").exists(), "this machine has no KVM, which the domain needs");
         let [kernel, definition] = ["elf", "xml"]
             .map(|it| Libvirtd::shared_directory().join(self.name).with_extension(it));
         fs::copy(rig.images.join(image), &kernel)?;
-        fs::write(&definition, self.xml(&kernel, memory_mib))?;
+        fs::write(&definition, self.xml(&kernel, memory_mib, devices))?;
         rig.virsh(host, &format!("define {}", definition.display()))?;
         rig.virsh(host, &format!("start {}", self.name))?;
         self.mailbox(rig, host)
@@ -52,7 +64,7 @@ impl MetalDomain<'_> {
     }
 
     /// The same machine as an agent launches, as far as libvirt can describe it.
-    fn xml(self, kernel: &Path, memory_mib: u64) -> String {
+    fn xml(self, kernel: &Path, memory_mib: u64, devices: &str) -> String {
         let Self { name, vcpus } = self;
         format!(
             "<domain type='kvm'>
@@ -65,7 +77,7 @@ impl MetalDomain<'_> {
                  <feature policy='disable' name='vmx'/><feature policy='disable' name='svm'/>
                </cpu>
                <on_reboot>destroy</on_reboot>
-               <devices><controller type='usb' model='none'/><memballoon model='none'/></devices>
+               <devices>{devices}<controller type='usb' model='none'/><memballoon model='none'/></devices>
              </domain>",
             kernel.display()
         )

@@ -18,7 +18,7 @@ mod storage_server;
 pub mod strikes;
 mod up;
 
-pub use domain::{Domain, Kind};
+pub use domain::{Domain, Kind, LOCAL_DIRECTORY};
 pub use drain::drain_and_patch;
 pub use guest::{Guest, prepare_host};
 pub use metal::MetalDomain;

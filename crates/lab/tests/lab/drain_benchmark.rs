@@ -1,4 +1,4 @@
-//! `decant-lab bench drain`, and its guest.
+//! `decant-lab bench drain` and `bench disks`, and their guests.
 
 use std::fs;
 use std::path::Path;
@@ -29,6 +29,25 @@ fn decant_and_virsh_each_drain_the_domains_with_every_page_right() {
             assert!(mover[key].as_f64().unwrap() > 0.0, "{key} of {mover}");
         }
         assert!(mover["lost_work_s"].is_f64() && mover["runs"][0]["wrong_pages"] == 0, "{mover}");
+    }
+}
+
+#[test]
+fn decant_and_virsh_each_copy_a_disk_that_equals_the_replay_of_its_writes() {
+    let mut bench = lab(&["bench", "disks", "--json", "--only=random", "--repeats=1", "--cores=0"]);
+    let output = bench.args(["--size-gib=0.125", "--writes=200"]).output().unwrap();
+    if !Path::new("/dev/kvm").exists() {
+        return assert!(text(&output).contains("no KVM"), "{}", text(&output));
+    }
+    assert!(output.status.success(), "{}", text(&output));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["ok"], true, "{report}");
+    for mover in ["decant", "virsh"].map(|mover| &report["cases"]["random"][mover]) {
+        for key in ["drain_s", "wire_ratio", "wire_gb", "pause_ms", "cpu_s_per_gib"] {
+            assert!(mover[key].as_f64().unwrap() > 0.0, "{key} of {mover}");
+        }
+        let run = &mover["runs"][0];
+        assert!(run["replayed_writes"].as_u64() > Some(0) && run["wrong_blocks"] == 0, "{run}");
     }
 }
 

@@ -3,7 +3,7 @@
 //! `docs/bench.md` has the method, and `journal/drain-against-virsh.md` the search for virsh's settings.
 
 mod drawn;
-mod report;
+pub(super) mod report;
 mod scene;
 mod trial;
 mod virsh;

@@ -155,7 +155,7 @@ impl Run {
 }
 
 /// A line for each second, with these series side by side. They are of one length.
-fn percentages(series: &[&[f64]]) -> String {
+pub(in crate::bench) fn percentages(series: &[&[f64]]) -> String {
     let (mut text, width) = (String::new(), (1.0 / LINK_INTERVAL) as usize);
     for second in 0..series[0].len().div_ceil(width) {
         let cells = |shares: &&[f64]| {
@@ -201,7 +201,10 @@ impl fmt::Display for Report {
     }
 }
 
-fn table(head: &str, rows: impl Iterator<Item = impl Into<comfy_table::Row>>) -> Table {
+pub(in crate::bench) fn table(
+    head: &str,
+    rows: impl Iterator<Item = impl Into<comfy_table::Row>>,
+) -> Table {
     let mut table = Table::new();
     table.load_preset(ASCII_MARKDOWN).set_header(head.split(',')).add_rows(rows);
     table

@@ -1,8 +1,8 @@
 //! A drain by `virsh migrate --parallel --tls`, as an operator who knows the guests would script it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
-use std::{fmt, fs};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -10,28 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use super::scene::SOURCE;
 use crate::bench::contender::tune_tcp;
+use crate::bench::qemu_tls;
 use crate::clock::{self, Seconds};
 use crate::libvirt::Rig;
-use crate::testbed::{Libvirtd, tool};
 use crate::threads::side_by_side;
 use crate::workload::Vm;
-
-/// Mutual TLS for every QEMU. Without `dh-params.pem` each would spend seconds on making its own.
-const CERTIFICATES: &str = "
-    new='openssl req -config /dev/null -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes'
-    $new -subj /CN=authority -keyout ca-key.pem -out ca-cert.pem -addext basicConstraints=critical,CA:TRUE
-    $new -subj /CN=qemu -keyout server-key.pem -out server-cert.pem -CA ca-cert.pem -CAkey ca-key.pem \
-        -addext basicConstraints=critical,CA:FALSE -addext subjectAltName=DNS:a,DNS:b,DNS:c,DNS:d
-    cp server-key.pem client-key.pem
-    cp server-cert.pem client-cert.pem
-    openssl genpkey -genparam -algorithm DH -pkeyopt group:ffdhe2048 -out dh-params.pem
-    chmod 644 ./*";
-
-/// Leaves GnuTLS decant's cipher, AES-128-GCM, which is the fastest.
-const CIPHERS: &str = "[overrides]
-tls-disabled-cipher = AES-256-GCM
-tls-disabled-cipher = CHACHA20-POLY1305
-";
 
 /// virsh's settings. The defaults are the best that were found: see `journal/drain-against-virsh.md`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::Args)]
@@ -74,16 +57,9 @@ enum Tcp {
 impl Tuning {
     /// Sets up the hosts. Call it before any QEMU starts, since GnuTLS reads its settings once.
     pub fn prepare_hosts(self, rig: &Rig) -> Result<()> {
-        let certificates = Libvirtd::shared_directory().join("pki");
-        let certificates = certificates.display();
-        tool("sh", "-e", &format!("mkdir {certificates}; cd {certificates}{CERTIFICATES}"))?;
-        for host in &rig.testbed.hosts {
-            let install = format!("mkdir /etc/pki /etc/gnutls; cp -r {certificates} /etc/pki/qemu");
-            rig.script(&host.name, &install)?;
-            host.enter(|| Ok(fs::write("/etc/gnutls/config", CIPHERS)?))?;
-            if self.tcp == Tcp::Reno {
-                host.enter(|| Ok(tune_tcp()?))?;
-            }
+        qemu_tls::install(rig)?;
+        if self.tcp == Tcp::Reno {
+            rig.testbed.hosts.iter().try_for_each(|host| host.enter(|| Ok(tune_tcp()?)))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! The offsets mirror `guests/metal/guest.h`.
 
 pub mod replay;
+pub mod writer;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -43,6 +44,7 @@ const READS: u64 = 8;
 const PRELOADED: u64 = 9;
 const SCRIPT_STEPS: u64 = 10;
 const FIRST_DATA_PAGE: u64 = 11;
+const SEED: u64 = 12;
 // and of each vCPU's tally.
 const CLOCK: u64 = 0;
 const SWEEPS: u64 = 1;
