@@ -436,6 +436,20 @@ pub enum Bench {
         #[command(flatten)]
         testbed: Testbed,
     },
+    /// Move a guest that reads as wholly used, and may be larger than this machine
+    Full {
+        #[command(flatten)]
+        settings: bench::full::Settings,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+        /// The program to test, which must be a debug build [default: target/debug/decant]
+        #[arg(long, value_name = "FILE")]
+        decant: Option<PathBuf>,
+        /// Keep the daemons' logs in this directory
+        #[arg(long, value_name = "DIRECTORY")]
+        logs: Option<PathBuf>,
+    },
     /// Drain real KVM domains, or roll out over their hosts, and compare the time with the model of `night`
     Model {
         #[command(flatten)]

@@ -126,6 +126,13 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = bench::copy::measure(&settings, testbed.options()?)?;
             print(&report, report.ok, json)
         }
+        Command::Bench { other: Some(Bench::Full { settings, json, decant, logs }), .. } => {
+            let decant = Some(bench::full::debug_build(decant, &env::current_exe()?)?);
+            let mut options = Subject { plaintext: false, decant }.options()?;
+            options.logs = logs.unwrap_or(options.logs);
+            let report = bench::full::measure(&settings, options)?;
+            print(&report, report.is_ok(), json)
+        }
         Command::Bench { other: Some(Bench::Model { sample, json, testbed }), .. } => {
             let comparison = night::calibration::compare(sample, testbed.options()?)?;
             print(&comparison, comparison.ok, json)

@@ -41,6 +41,7 @@ mod non_temporal;
 mod numa;
 mod pagemap;
 mod peer;
+pub mod phantom;
 #[cfg(target_arch = "x86_64")]
 mod polyval;
 mod private;

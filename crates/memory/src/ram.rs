@@ -125,6 +125,11 @@ impl Ram {
         self.0.all()
     }
 
+    /// Every page but a test's [phantom](crate::phantom) ones, which end a guest of one file.
+    pub(crate) fn real_pages(&self) -> Span {
+        self.files().next().map_or(self.all(), |file| file.phantoms.cut(self.all()).0)
+    }
+
     /// Copies pages out. Reading a file's hole fills it, so look for holes first.
     pub fn read(&self, span: Span, into: &mut [u8]) -> Result<(), Error> {
         assert_eq!(into.len(), span.bytes().len());

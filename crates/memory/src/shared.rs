@@ -13,6 +13,7 @@ use rustix::fs::{FallocateFlags, SeekFrom};
 use rustix::io::Errno;
 
 use crate::numa::Policy;
+use crate::phantom::Phantoms;
 use crate::sigbus::Guarded;
 use crate::{Error, HUGE_PAGE_BYTES, Kernel, Mapping, PAGE_BYTES, cachestat, holes};
 
@@ -35,6 +36,7 @@ pub(crate) struct SharedFile {
     /// The file's `st_blocks` when its guest was paused.
     paused_blocks: OnceLock<u64>,
     is_emptied: AtomicBool,
+    pub phantoms: Phantoms,
 }
 
 impl SharedFile {
@@ -43,7 +45,17 @@ impl SharedFile {
         let mapping = Guarded::new(map(&file)?, page_bytes);
         let (paused_blocks, is_emptied) = Default::default();
         let reads_holes = !is_hugetlb && !Kernel::probe().map_err(io::Error::other)?.cachestat;
-        Ok(Self { file, mapping, is_hugetlb, reads_holes, has_balloon, paused_blocks, is_emptied })
+        let phantoms = Phantoms::of(&file);
+        Ok(Self {
+            phantoms,
+            file,
+            mapping,
+            is_hugetlb,
+            reads_holes,
+            has_balloon,
+            paused_blocks,
+            is_emptied,
+        })
     }
 
     pub fn map_again(&self) -> io::Result<Mapping> {
@@ -54,18 +66,20 @@ impl SharedFile {
         if self.has_balloon {
             return self.read_sparse(&[span], into);
         }
+        let (span, into) = self.phantoms.read(span, into);
         self.mapping.access(|mapping| mapping.read(span.bytes().start, into));
         Ok(())
     }
 
     pub fn prefetch(&self, span: Span) {
-        self.mapping.access(|mapping| mapping.prefetch(span.bytes()));
+        self.mapping.access(|mapping| mapping.prefetch(self.phantoms.cut(span).0.bytes()));
     }
 
     pub fn read_sparse(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Error> {
         for &span in spans {
             let bytes = span.bytes();
             let buffer = into.split_off_mut(..bytes.len()).expect("it has room for the spans");
+            let (span, buffer) = self.phantoms.read(span, buffer);
             let read = self.file.read_exact_at(buffer, bytes.start as u64);
             read.map_err(|cause| self.blame_read(span, cause))?;
         }
@@ -130,6 +144,7 @@ impl SharedFile {
     }
 
     pub fn write(&self, span: Span, from: &[u8]) -> Result<(), Error> {
+        let (span, from) = self.phantoms.write(span, from);
         let offset = span.bytes().start;
         let write = || self.mapping.access(|mapping| mapping.try_write(offset, from));
         if !self.has_balloon {
@@ -144,6 +159,7 @@ impl SharedFile {
     }
 
     pub fn zero(&self, span: Span) -> Result<(), Error> {
+        let span = self.phantoms.zero(span);
         if !self.has_balloon {
             self.mapping.access(|mapping| mapping.zero(span.bytes()));
             return Ok(());
@@ -152,6 +168,7 @@ impl SharedFile {
     }
 
     pub fn allocate(&self, span: Span) -> Result<(), Error> {
+        let (span, _) = self.phantoms.cut(span);
         let populated = self.mapping.access(|mapping| mapping.populate(span.bytes()));
         populated.map_err(|cause| self.blame(span, cause))
     }
@@ -170,7 +187,7 @@ impl SharedFile {
     }
 
     pub fn is_hole(&self, span: Span) -> Result<bool, Error> {
-        if self.is_hugetlb || self.reads_holes {
+        if self.is_hugetlb || self.reads_holes || !self.phantoms.cut(span).1.is_empty() {
             return Ok(self.likely_data_in(span)?.is_empty() && self.data_in(span)?.is_empty());
         }
         let allocated = cachestat::allocated_pages(self.file.as_fd(), span);
@@ -186,6 +203,7 @@ impl SharedFile {
     }
 
     pub fn likely_data_in(&self, span: Span) -> Result<Vec<Span>, Error> {
+        let (span, phantom) = self.phantoms.cut(span);
         let data = if self.is_hugetlb {
             Ok(vec![span])
         } else if self.reads_holes {
@@ -193,7 +211,9 @@ impl SharedFile {
         } else {
             cachestat::extents(self.file.as_fd(), span)
         };
-        data.map_err(Error::trying(FIND_HOLES))
+        let mut data = data.map_err(Error::trying(FIND_HOLES))?;
+        data.extend((!phantom.is_empty()).then_some(phantom));
+        Ok(data)
     }
 
     /// Punches a hole, which also takes the pages out of every mapping.

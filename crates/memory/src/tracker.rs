@@ -89,6 +89,7 @@ impl Tracker {
         let any = |is: fn(&Mapped) -> bool| self.view.split(chunk).any(|piece| is(piece.region));
         match () {
             () if !self.uses_ioctl() || any(|region| region.is_hugetlb) => Coarse::Nothing,
+            () if chunk.end > self.view.real.end => Coarse::Nothing,
             () if any(|region| region.origin == Origin::Anonymous) => Coarse::Unprotected,
             () => Coarse::ProtectedWhole,
         }

@@ -29,6 +29,8 @@ pub struct GuestView {
     process: OwnedFd,
     layout: Layout<Mapped>,
     may_discard: bool,
+    /// The pages that have memory to map: all but a test's [phantom](crate::phantom) ones.
+    pub(crate) real: Span,
     kernel: Kernel,
 }
 
@@ -79,6 +81,7 @@ impl GuestView {
                 process: process.try_clone_to_owned()?,
                 layout,
                 may_discard: true,
+                real: ram.real_pages(),
                 kernel,
             })
         };
@@ -160,7 +163,7 @@ impl GuestView {
 
     fn install(&self, span: Span, wake: bool) -> Result<Outcome, Error> {
         let mut outcome = Outcome::Mapped;
-        for piece in self.split(span) {
+        for piece in self.split(span.within(self.real)) {
             let page_bytes = if piece.region.is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
             let (mut rest, page_bytes) = (piece.addresses(), page_bytes as u64);
             while !rest.is_empty() {
@@ -232,7 +235,7 @@ impl GuestView {
     pub fn collapse(&self, ram: &Ram) -> Result<(), Error> {
         let mut outcome = Ok(());
         for region in ram.regions().filter(|it| it.region.is_collapsible()) {
-            let data = ram.likely_data_in(region.span())?;
+            let data = ram.likely_data_in(region.span().within(self.real))?;
             for extent in data.into_iter().flat_map(|extent| self.split(extent)) {
                 for piece in extent.local.split(PIECE_PAGES) {
                     outcome = outcome.and(self.collapse_piece(extent.region.address, piece));

@@ -8,6 +8,7 @@ pub mod copy;
 pub mod disks;
 mod domain;
 pub mod drain;
+pub mod full;
 mod native;
 mod plot;
 mod qemu_tls;

@@ -9,6 +9,7 @@ use decant_sabotage::Sabotage;
 use decant_vmm::attach;
 use serde::{Deserialize, Serialize};
 
+use super::phantom::Phantom;
 use super::wire::{Event, Step};
 use super::worker::{Progress, Shared, Worker};
 use crate::clock::{self, Seconds};
@@ -16,6 +17,7 @@ use crate::workload::Since;
 
 pub struct Machine {
     pub shared: Arc<Shared>,
+    pub phantom: Option<Arc<Phantom>>,
     pub workers: Arc<[Worker]>,
     pub userfaultfd: RawFd,
     pub launched: Seconds,
@@ -59,6 +61,7 @@ impl attach::Machine for Machine {
             booting.join().expect("the initial fill does not panic");
         }
         self.shared.running.store(false, SeqCst);
+        self.phantom.iter().for_each(|phantom| phantom.await_writes());
         let accesses = self.workers.iter().map(|worker| worker.progress().last_access);
         self.shared.uplink.tell(Event::Paused { last_access: accesses.fold(0.0, f64::max) });
         self.reach(Step::Pause);

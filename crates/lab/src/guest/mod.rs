@@ -8,6 +8,7 @@ mod machine;
 mod memory;
 mod meters;
 mod page;
+mod phantom;
 pub(crate) mod picker;
 pub(crate) mod schedule;
 pub mod wire;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ledger::Ledger;
 pub use meters::{Meters, Work};
+pub(crate) use phantom::directory as phantoms_directory;
 pub use schedule::Schedule;
 pub use wire::Step;
 
@@ -37,6 +39,7 @@ use crate::workload::Guest;
 use crate::{clock, corpus};
 use machine::Machine;
 use memory::Memory;
+use phantom::Phantom;
 use wire::{Command, Event, Hello, Uplink};
 use worker::{Shared, Worker};
 
@@ -78,7 +81,7 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
     let ram = File::options().read(true).write(true).open(&launch.ram)?;
     let memory_mib = ram.metadata()?.len() >> 20;
     let guest = guest.unwrap_or_else(|| Guest::idle(memory_mib));
-    ensure!(guest.memory_mib == memory_mib, "the guest's `memory_mib` is not the VM's");
+    ensure!(guest.vm_mib() == memory_mib, "the guest's `memory_mib` is not the VM's");
     guest.validate()?;
 
     let socket = UnixStream::connect(socket(lab)).context("reaching the lab")?;
@@ -97,10 +100,12 @@ pub fn main(lab: &Path, host: String) -> Result<Infallible> {
     clock::sharpen();
     let workers =
         Worker::spawn_all(&shared, &guest, heartbeat_us.map(|us| us.get() as f64 * 1e-6)).into();
-    let proceed = obey(shared.clone(), socket);
     let (address, userfaultfd) = (shared.memory.address(), decant_memory::create_userfaultfd()?);
+    let phantom = Phantom::start(lab, &launch, &guest, &shared, userfaultfd.as_fd())?;
+    let proceed = obey(shared.clone(), phantom.clone(), socket);
     let machine = Machine {
         shared,
+        phantom,
         workers,
         userfaultfd: userfaultfd.as_raw_fd(),
         launched,
@@ -123,7 +128,11 @@ fn open_equipment(lab: &Path, launch: &Launch, guest: &Guest) -> Result<(Ledger,
 }
 
 /// Carries out the lab's commands in the background, and passes on each `Proceed`.
-fn obey(shared: Arc<Shared>, socket: UnixStream) -> mpsc::Receiver<()> {
+fn obey(
+    shared: Arc<Shared>,
+    phantom: Option<Arc<Phantom>>,
+    socket: UnixStream,
+) -> mpsc::Receiver<()> {
     let (proceed, receiver) = mpsc::channel();
     thread::spawn(move || {
         let memory = &shared.memory;
@@ -131,7 +140,10 @@ fn obey(shared: Arc<Shared>, socket: UnixStream) -> mpsc::Receiver<()> {
         for command in wire::receive(&mut BufReader::new(socket)) {
             match command {
                 Command::Proceed => proceed.send(()).expect("the machine lives for ever"),
-                Command::Check => shared.uplink.tell(Event::Checked { pages: memory.check() }),
+                Command::Check => {
+                    let phantoms = phantom.as_ref().map_or(0, |phantom| phantom.check(&shared));
+                    shared.uplink.tell(Event::Checked { pages: memory.check() + phantoms });
+                }
             }
         }
         std::process::exit(1);

@@ -166,10 +166,11 @@ fn check_pages(testbed: &Testbed) -> Result<()> {
 
 fn stamped_pages(fleet: &Fleet) -> Result<u64> {
     let leaving = fleet.vms.iter().filter(|vm| fleet.drains(&vm.host));
-    let ledgers = leaving.map(|vm| {
-        Ledger::open(&guest::directory(Path::new(DIRECTORY), &vm.name), vm.guest.pages())
+    let counts = leaving.map(|vm| {
+        let directory = guest::directory(Path::new(DIRECTORY), &vm.name);
+        Ok(Ledger::open(&directory, vm.guest.pages())?.stamped_pages() + vm.guest.phantom_pages())
     });
-    ledgers.map(|ledger| Ok(ledger?.stamped_pages())).sum()
+    counts.sum()
 }
 
 fn accounts(testbed: &Testbed) -> Result<Accounts> {

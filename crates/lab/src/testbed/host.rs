@@ -142,6 +142,8 @@ impl Host {
         let (config, log_file) = ((directory.join("agent.toml"), config), options.log_file(&name));
         let agent = Daemon::new(&options.decant, "agent", config, log_file)?;
         agent.set_variable(decant_hold::VARIABLE, HOLDS);
+        let phantoms = crate::guest::phantoms_directory(Path::new(DIRECTORY));
+        agent.set_variable(decant_memory::phantom::VARIABLE, &text(&phantoms));
         // A limit, not an allocation. It is generous, so that only `capacity_mib` turns VMs away.
         let tmpfs_bytes = (spec.capacity_mib.min(1 << 40) * 8 + 64) << 20;
         let busy = Mutex::default();

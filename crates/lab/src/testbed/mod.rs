@@ -174,7 +174,7 @@ impl Testbed {
             (self.fleet.streams, Some(self.fleet.postcopy_timeout_ms));
         VmSpec {
             name: vm.name.clone(),
-            memory_mib: vm.guest.memory_mib,
+            memory_mib: vm.guest.vm_mib(),
             vmm: "lab".into(),
             settings: serde_json::to_value(settings).expect("settings are plain data"),
             parameters: Parameters {
@@ -345,7 +345,7 @@ impl Testbed {
     }
 
     fn guests_deadline(&self) -> Seconds {
-        let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.memory_mib).sum();
+        let mib: u64 = self.fleet.vms.iter().map(|vm| vm.guest.vm_mib()).sum();
         clock::now() + PATIENCE + PATIENCE_PER_GIB * mib as f64 / 1024.0
     }
 }

@@ -32,6 +32,19 @@ pub struct Guest {
     pub noise_share: f64,
     #[serde(default, rename = "group")]
     pub groups: Vec<Group>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phantom: Option<Phantom>,
+}
+
+/// [Phantom pages](decant_memory::phantom), which follow a guest's `memory_mib`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phantom {
+    /// How many there are.
+    pub mib: u64,
+    /// How many the guest writes in a second.
+    #[serde(default)]
+    pub rate: f64,
 }
 
 /// Threads that work alike. `docs/workloads.md` explains each key.
@@ -122,6 +135,16 @@ impl Guest {
         (self.memory_mib << 20) / PAGE_BYTES as u64
     }
 
+    /// How many phantom pages follow those.
+    pub fn phantom_pages(&self) -> u64 {
+        ((self.vm_mib() - self.memory_mib) << 20) / PAGE_BYTES as u64
+    }
+
+    /// The size of its VM, which has its phantom pages too.
+    pub fn vm_mib(&self) -> u64 {
+        self.memory_mib.saturating_add(self.phantom.map_or(0, |phantom| phantom.mib))
+    }
+
     /// How many of a line's eight words hold data. The others are zero.
     pub fn data_words(&self) -> usize {
         (self.entropy.unwrap_or(1.0) * 8.0).ceil() as usize
@@ -131,6 +154,15 @@ impl Guest {
     pub fn validate(&self) -> Result<(), Invalid> {
         let sized = (1..=MAX_MEMORY_MIB).contains(&self.memory_mib);
         require(sized, format_args!("`memory_mib` must be from 1 to {MAX_MEMORY_MIB}"))?;
+        if let Some(Phantom { mib, rate }) = self.phantom {
+            let fits =
+                mib > 0 && self.vm_mib() < MAX_MEMORY_MIB && self.memory_mib.is_multiple_of(2);
+            require(
+                fits,
+                "`phantom` needs an even `memory_mib`, and a `mib` from 1 to under 16 TiB",
+            )?;
+            at_least_zero("rate", rate)?;
+        }
         share("zero_share", self.zero_share)?;
         share("noise_share", self.noise_share)?;
         require(self.zero_run > 0, "`zero_run` must be 1 or more")?;

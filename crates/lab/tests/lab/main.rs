@@ -10,6 +10,7 @@ mod confined;
 mod contents;
 mod disks;
 mod drain_benchmark;
+mod full_size;
 mod guest_state;
 mod kills;
 mod kinds;

@@ -109,6 +109,7 @@ impl Dice {
         let rates =
             if postcopy == Postcopy::Never { [50., 100., 200.] } else { [500., 5000., 20_000.] };
         let guest = Guest {
+            phantom: None,
             noise_share: 0.0,
             memory_mib: self.pick([1, 3, 8, 8, 13, 16, 16, 24, 32, 48, 131]),
             seed: self.0.random(),
