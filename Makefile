@@ -12,7 +12,7 @@ CORES := $(shell nproc)
 # With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.
 SHARE_JOBS := $(if $(findstring n,$(firstword -$(MAKEFLAGS))),,+)
 # The suites of Debian whose libvirt and QEMU the tests run.
-SUITES := trixie trixie-backports trixie+devices trixie+storage bookworm bookworm+kernel forky
+SUITES := trixie trixie-backports trixie+devices trixie+storage trixie+backends bookworm bookworm+kernel forky
 
 # Test tools that the machine lacks are installed here, and `cargo clean` removes them.
 TOOLS := $(CURDIR)/target/tools

@@ -27,7 +27,7 @@ $(OUT)/linux.initrd: linux/build linux/init
 .PHONY: devices
 devices: $(OUT)/devices.initrd
 
-$(OUT)/devices.initrd: devices/build devices/use $(OUT)/linux.initrd $(OUT)/nested/initrd
+$(OUT)/devices.initrd: devices/build devices/use devices/ring.c $(OUT)/linux.initrd $(OUT)/nested/initrd
 	devices/build $(OUT)
 
 # The machine that crates/nested boots. Making its initrd also makes its kernel and modules.

@@ -37,7 +37,8 @@ impl<'a> Guest<'a> {
             fs::copy(rig.images.join(image).with_extension(part), domain.file(part))?;
         }
         make_disk(rig, host, &domain.file("qcow2"))?;
-        if matches!(domain.kind, Kind::VhostUser | Kind::I440fx | Kind::Assorted) {
+        let has_ring = devices.as_ref().is_some_and(|devices| devices.uses.contains(&"ring"));
+        if has_ring || matches!(domain.kind, Kind::Streamed | Kind::I440fx | Kind::Assorted) {
             linux::make_disk(&domain.file("raw"))?;
         }
         if domain.kind == Kind::Assorted {
@@ -172,8 +173,8 @@ fn clear_away(rig: &Rig, domain: &Domain) -> Result<()> {
 /// Starts what a domain needs on a host, after each of that host's boots.
 pub fn prepare_host(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
     Devices::of(domain.kind).map_or(Ok(()), |it| it.prepare_host(rig, host, domain))?;
-    if domain.kind == Kind::VhostUser {
-        let (disk, socket) = (domain.file("raw"), domain.vhost_user_socket());
+    if domain.kind == Kind::Streamed {
+        let (disk, socket) = (domain.file("raw"), domain.streamed_disks_socket());
         let serve = format!(
             "qemu-storage-daemon --daemonize --blockdev file,node-name=disk,filename={},locking=off \
              --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path={socket},writable=on",

@@ -1,12 +1,18 @@
 //! `decant-lab libvirt kinds`: each kind of domain moves there in precopy and back in postcopy.
+//! Those of big VMs then move once more, and [all their RAM is compared](self::comparison).
 
+pub mod comparison;
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 use std::{fmt, thread};
 
 use anyhow::{Context, Result, ensure};
-use decant_api::{MigrationEngine, Milestone, Phase, Postcopy};
+use decant_api::{MigrationEngine, MigrationId, Milestone, Phase, Postcopy};
 use serde::{Deserialize, Serialize};
 
-use super::domain::{Domain, Kind};
+use self::comparison::{Compared, move_and_compare};
+use super::domain::{Devices, Domain, Kind};
 use super::guest::Guest;
 use super::rig::Rig;
 use crate::progress::progress;
@@ -19,6 +25,8 @@ const AT_ONCE: usize = 6;
 
 /// Slow enough for a postcopy to last.
 const GBIT: f64 = 0.5;
+
+const RESIZE_INTERVAL: Duration = Duration::from_millis(700);
 
 /// Gives the nested machine what hosts with vhost-net need. Its KVM runs on the emulator's SVM. Disks get
 /// a file system of their own, since a tmpfs takes no direct I/O before Linux 6.6.
@@ -51,6 +59,10 @@ pub struct Outcome {
     pub guest_checks: u64,
     /// Checks that failed.
     pub guest_check_failures: u64,
+    /// Pages of RAM that were compared on both hosts.
+    pub pages_compared: u64,
+    /// Those that differed.
+    pub wrong_pages: u64,
     /// What went wrong.
     pub errors: Vec<String>,
 }
@@ -136,33 +148,76 @@ impl Outcome {
     }
 
     fn there_and_back(&mut self, rig: &Rig, guest: &mut Guest) -> Result<()> {
-        let (name, carrier) = (guest.domain.name.clone(), guest.domain.kind.engine());
+        let (name, kind) = (guest.domain.name.clone(), guest.domain.kind);
+        let has_postcopy = kind.engine() == MigrationEngine::Decant && !kind.has_no_postcopy();
         guest.expect_on("a")?;
-        for (to, in_postcopy) in [("b", false), ("a", carrier == MigrationEngine::Decant)] {
-            let migration = rig.await_end(match in_postcopy {
-                // The rate holds for its disks too, which have no postcopy.
-                true if guest.domain.kind.has_local_disk() => {
-                    rig.send_in_postcopy_at(&name, to, 8 << 20)?
-                }
-                true => rig.send_in_postcopy(&name, to)?,
-                false => rig.send(&name, to, Postcopy::Never)?,
-            })?;
-            ensure!(migration.phase == Phase::Completed, "a move failed: {:?}", migration.failure);
-            (self.moves, self.carrier) = (self.moves + 1, Some(migration.engine));
-            ensure!(migration.engine == carrier, "it went by {:?}", migration.engine);
-            guest.expect_on(to)?;
-            guest.expect_huge_mappings()?;
-            let migration = rig.await_end(migration.id)?;
-            let was_in_postcopy = reached(&migration, Milestone::Postcopy).is_some();
-            ensure!(was_in_postcopy == in_postcopy, "it was in postcopy: {was_in_postcopy}");
-            progress(format_args!(
-                "{name} to {to}: paused {} ms, {} remote faults",
-                migration.stats.downtime_us.unwrap_or_default() / 1000,
-                migration.stats.remote_faults
-            ));
+        // One that can have no postcopy must do without, though it is allowed.
+        let postcopy = if kind.has_no_postcopy() { Postcopy::Auto } else { Postcopy::Never };
+        self.follow(rig, guest, ("b", false), |_| rig.send(&name, "b", postcopy))?;
+        self.follow(rig, guest, ("a", has_postcopy), |_| match has_postcopy {
+            // The rate holds for its disks too, which have no postcopy.
+            true if kind.has_local_disk() => rig.send_in_postcopy_at(&name, "a", 8 << 20),
+            true => rig.send_in_postcopy(&name, "a"),
+            false if kind.has_no_postcopy() => rig.send(&name, "a", Postcopy::Force),
+            false => rig.send(&name, "a", Postcopy::Never),
+        })?;
+        if !kind.is_compared() {
+            return Ok(());
         }
+        self.follow(rig, guest, ("b", false), |this| {
+            let Compared { migration, pages, wrong_pages } =
+                move_and_compare(rig, &name, "a", "b")?;
+            (this.pages_compared, this.wrong_pages) = (pages, wrong_pages);
+            ensure!(
+                wrong_pages == 0,
+                "{wrong_pages} of its {pages} pages differ from its source's"
+            );
+            Ok(migration.id)
+        })
+    }
+
+    /// Sees the move that `order` starts to its end, which must be on `to`, and by postcopy or not.
+    fn follow(
+        &mut self,
+        rig: &Rig,
+        guest: &mut Guest,
+        (to, in_postcopy): (&str, bool),
+        order: impl FnOnce(&mut Self) -> Result<MigrationId>,
+    ) -> Result<()> {
+        let Domain { name, kind, .. } = guest.domain.clone();
+        let migration = while_resizing(rig, &guest.domain, || rig.await_end(order(self)?))?;
+        ensure!(migration.phase == Phase::Completed, "a move failed: {:?}", migration.failure);
+        (self.moves, self.carrier) = (self.moves + 1, Some(migration.engine));
+        ensure!(migration.engine == kind.engine(), "it went by {:?}", migration.engine);
+        guest.expect_on(to)?;
+        guest.expect_huge_mappings()?;
+        let migration = rig.await_end(migration.id)?;
+        let was_in_postcopy = reached(&migration, Milestone::Postcopy).is_some();
+        ensure!(was_in_postcopy == in_postcopy, "it was in postcopy: {was_in_postcopy}");
+        progress(format_args!(
+            "{name} to {to}: paused {} ms, {} remote faults",
+            migration.stats.downtime_us.unwrap_or_default() / 1000,
+            migration.stats.remote_faults
+        ));
         Ok(())
     }
+}
+
+/// Keeps a domain's virtio-mem growing and shrinking meanwhile, if it has one.
+fn while_resizing<T>(rig: &Rig, domain: &Domain, work: impl FnOnce() -> T) -> T {
+    let (working, stop) = mpsc::channel::<()>();
+    thread::scope(|scope| {
+        let _working = working;
+        if domain.kind == Kind::VirtioMem {
+            scope.spawn(move || {
+                let goes_on = |_: &usize| {
+                    stop.recv_timeout(RESIZE_INTERVAL) == Err(RecvTimeoutError::Timeout)
+                };
+                (0..).take_while(goes_on).for_each(|turn| Devices::resize(rig, domain, turn));
+            });
+        }
+        work()
+    })
 }
 
 impl fmt::Display for Report {

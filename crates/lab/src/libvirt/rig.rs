@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use decant_api::controller::MigrateVm;
 use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, VmState};
 
-use super::domain::{DEVICE_DIRECTORY, Devices, Domain, LOCAL_DIRECTORY};
+use super::domain::{DEVICE_DIRECTORY, Devices, Domain, LOCAL_DIRECTORY, Server};
 use super::storage_server::StorageServer;
 use crate::clock::{self, Seconds};
 use crate::qemu::{build_images, lay_network};
@@ -63,14 +63,21 @@ impl Rig {
             let set = if backends.is_empty() { "+devices" } else { "+storage" };
             options.debian.iter_mut().for_each(|suite| suite.push_str(set));
         }
+        let servers = Vec::from_iter(domains.iter().filter_map(|it| Devices::server_of(it.kind)));
+        if !servers.is_empty() {
+            let under = format!("{STABLE}+backends:");
+            options.debian.iter_mut().for_each(|suite| suite.insert_str(0, &under));
+        }
         let needs_fallback = domains.iter().any(|it| it.kind.engine() == MigrationEngine::Libvirt);
         Self::start_with(hosts, gbit, options, |table| {
             table.extend(toml::toml! {
-                interfaces = ["*", "card"]
+                interfaces = ["*", "card", "user"]
                 devices = [(format!("{DEVICE_DIRECTORY}/*"))]
                 storage_servers = (StorageServer::ADDRESSES.to_vec())
             });
-            if !needs_fallback && !backends.iter().any(|it| it.needs_trust()) {
+            let needs_trust =
+                backends.iter().any(|it| it.needs_trust()) || servers.contains(&Server::Virtiofsd);
+            if !needs_fallback && !needs_trust {
                 table.remove("trust_peers");
                 table.remove("local_directories");
             }

@@ -70,8 +70,10 @@ impl Debian {
     /// Makes new namespaces, and leaves the calling thread in them. It must be in the host's
     /// network namespace.
     pub(super) fn boot(&self) -> Result<()> {
-        let root = unpacked(&self.suite.lock())?;
-        let layers = CString::new(format!("lowerdir={}/usr:/usr", root.display()))?;
+        // Further sets of packages may come before its own, each with a colon, and lie under that.
+        let roots = self.suite.lock().rsplit(':').map(unpacked).collect::<Result<Vec<_>>>()?;
+        let layers = String::from_iter(roots.iter().map(|root| format!("{}/usr:", root.display())));
+        let (root, layers) = (&roots[0], CString::new(format!("lowerdir={layers}/usr"))?);
         self.cgroups.join()?;
         NAMESPACES.into_iter().try_for_each(|(_, flag)| unshare(flag))?;
         rustix::system::sethostname(self.host.as_bytes())?;
@@ -84,7 +86,7 @@ impl Debian {
         } else {
             mount("debian", "/usr", "overlay", MountFlags::RDONLY, &*layers)?;
         }
-        give_capabilities(&root, &self.disk)?;
+        give_capabilities(root, &self.disk)?;
         mount_own_directories(&self.disk)?;
         for (path, handle) in self.kept.iter().zip(handles) {
             fs::create_dir_all(path)?;

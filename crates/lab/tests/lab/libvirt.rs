@@ -168,7 +168,7 @@ fn libvirts_own_migration_can_be_cancelled_ends_with_the_agents_and_copies_a_loc
 fn unlike_domains_are_drained_and_their_hosts_patched() {
     sandboxed(|| {
         use Kind::*;
-        let kinds = [HotAdded, Memfd, Uefi, Ballooned, I440fx, IoUring, VhostUser];
+        let kinds = [HotAdded, Memfd, Uefi, Ballooned, I440fx, IoUring, Streamed];
         let domains: Vec<_> = Domain::series(&kinds, MEMORY_MIB, 1).take(kinds.len()).collect();
         let rig = Rig::start(3, Domain::gbit(&domains), options()).unwrap();
         let report = drain_and_patch(&rig, domains, None);

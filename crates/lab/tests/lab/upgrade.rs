@@ -45,7 +45,7 @@ fn upgrade() -> Result<()> {
     let start = StartVm { spec: testbed.spec(&small.vms[0]), host: Some("a".into()) };
     testbed.insist(async |api| api.start_vm(&start).await)?;
     let launcher = qemu::Rig { testbed: testbed.clone(), images: rig.images.clone() };
-    let kinds = [(1, Kind::Plain, "a"), (2, Kind::VhostUser, "a"), (3, Kind::Plain, "d")];
+    let kinds = [(1, Kind::Plain, "a"), (2, Kind::Streamed, "a"), (3, Kind::Plain, "d")];
     let (mut launched, mut guests) = std::thread::scope(|scope| {
         let launched = scope.spawn(|| Linux::boot(&launcher, MEMORY_MIB));
         let guests = side_by_side(kinds, |(number, kind, host)| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::backend::Backend;
-use super::{Domain, Kind};
+use super::{Domain, Kind, SHARED_RAM, Server};
 use crate::libvirt::rig::Rig;
 use crate::libvirt::storage_server::Protocol;
 use crate::qemu::BRIDGE;
@@ -17,7 +17,27 @@ use crate::qemu::BRIDGE;
 const NETWORK_BRIDGE: &str = "virbr0";
 
 /// The words of `uses` for which the guest reports each time that the device has worked.
-const REPORTING: [&str; 7] = ["hda", "ac97", "qxl", "bochs", "tpm", "i6300esb", "ib700"];
+const REPORTING: [&str; 12] = [
+    "hda",
+    "ac97",
+    "qxl",
+    "bochs",
+    "tpm",
+    "i6300esb",
+    "ib700",
+    "ring",
+    "virtiofs",
+    "iommu",
+    "virtiomem",
+    "user",
+];
+
+/// The sizes between which a virtio-mem swings, in MiB. Its guest checks the first block of 128.
+const PLUGGED_MIB: [u64; 2] = [384, 128];
+
+const TRANSLATED_DISK: &str = "<disk type='file'>
+      <driver type='raw' cache='none' iommu='on'/><source file='@RAW@'/><target dev='vdb' bus='virtio'/>
+    </disk>";
 
 /// What a domain of such a kind has.
 #[derive(Clone, Debug)]
@@ -32,6 +52,8 @@ pub struct Devices {
     pub osinfo: Option<&'static str>,
     /// What holds that disk, unless a qcow2 file does.
     pub backend: Option<Backend>,
+    /// What serves one of its devices by vhost-user.
+    pub server: Option<Server>,
     cache: &'static str,
     machine: &'static str,
     settings: &'static str,
@@ -47,6 +69,7 @@ pub enum Port {
     Bridge,
     Network,
     OpenVswitch,
+    Dpdk,
     Macvtap,
 }
 
@@ -59,6 +82,7 @@ impl Devices {
             port: Port::Bridge,
             osinfo: None,
             backend: None,
+            server: None,
             cache: "none",
             machine: "pc-q35-10.0",
             settings: "",
@@ -74,6 +98,7 @@ impl Devices {
             ..plain.clone()
         };
         let on = |backend| Self { backend: Some(backend), ..plain.clone() };
+        let served = |server| Self { server: Some(server), settings: SHARED_RAM, ..plain.clone() };
         Some(match kind {
             Kind::Desktop => Self {
                 uses: &["sata", "e1000e", "qxl", "hda"],
@@ -169,6 +194,65 @@ impl Devices {
             Kind::VirtInstallLinux => installed("debian12", "virtio", &["hda"]),
             Kind::VirtInstallGeneric => installed("generic", "ide", &["ide", "e1000", "qxl", "hda"]),
             Kind::VirtInstallWindows => installed("win11", "sata", &["sata", "e1000e", "hda", "tpm"]),
+            Kind::IommuIntel => Self {
+                uses: &["iommu", "ring"],
+                disk: ["iommu='on'", ""],
+                others: "@TRANSLATED_DISK@<iommu model='intel'>
+                      <driver intremap='on' caching_mode='on' eim='off' iotlb='on' aw_bits='48'/>
+                    </iommu>",
+                ..plain
+            },
+            Kind::IommuVirtio => Self {
+                uses: &["iommu", "ring"],
+                disk: ["iommu='on'", ""],
+                others: "@TRANSLATED_DISK@<iommu model='virtio'/>",
+                ..plain
+            },
+            Kind::VirtioMem => Self {
+                uses: &["virtiomem"],
+                settings: "<maxMemory unit='GiB'>4</maxMemory>
+                    <cpu><numa><cell cpus='0-@LAST_VCPU@' memory='@MIB@' unit='MiB'/></numa></cpu>",
+                others: "<memory model='virtio-mem'><target dynamicMemslots='yes'>
+                      <size unit='GiB'>1</size><node>0</node><block unit='MiB'>2</block><requested unit='MiB'>128</requested>
+                    </target></memory>",
+                ..plain
+            },
+            Kind::Discard => Self {
+                settings: "<memoryBacking>
+                      <source type='file'/><access mode='shared'/><allocation mode='immediate'/><discard/>
+                    </memoryBacking>",
+                ..plain
+            },
+            Kind::UserNetwork => Self {
+                uses: &["user"],
+                others: "<interface type='user'>
+                      <ip family='ipv4' address='10.0.2.0' prefix='24'/><model type='virtio'/>
+                    </interface>",
+                ..plain
+            },
+            Kind::VhostUserDisk => Self {
+                uses: &["ring"],
+                others: "<disk type='vhostuser'>
+                      <driver type='raw' queues='1'/><target dev='vdb' bus='virtio'/>
+                      <source type='unix' path='@BACKEND@'><reconnect enabled='yes' timeout='1'/></source>
+                    </disk>",
+                ..served(Server::StorageDaemon)
+            },
+            Kind::VhostUserNet => Self { port: Port::Dpdk, ..served(Server::Dpdk) },
+            Kind::Virtiofs => Self {
+                uses: &["virtiofs"],
+                others: "<filesystem type='mount'>
+                      <driver type='virtiofs'/><source dir='@FS@'/><target dir='shared'/>
+                    </filesystem>",
+                ..served(Server::Virtiofsd)
+            },
+            Kind::VirtiofsSocket => Self {
+                uses: &["virtiofs"],
+                others: "<filesystem type='mount'>
+                      <driver type='virtiofs' queue='1024'/><source socket='@BACKEND@'/><target dir='shared'/>
+                    </filesystem>",
+                ..served(Server::OwnVirtiofsd)
+            },
             _ => return None,
         })
     }
@@ -178,12 +262,17 @@ impl Devices {
         Self::of(kind)?.backend
     }
 
+    /// What serves a device of a domain of that kind by vhost-user.
+    pub fn server_of(kind: Kind) -> Option<Server> {
+        Self::of(kind)?.server
+    }
+
     /// The bridge that the kernel shows its tap on.
     pub fn bridge(&self) -> Option<&'static str> {
         match self.port {
             Port::Bridge => Some(BRIDGE),
             Port::Network => Some(NETWORK_BRIDGE),
-            Port::OpenVswitch | Port::Macvtap => None,
+            Port::OpenVswitch | Port::Dpdk | Port::Macvtap => None,
         }
     }
 
@@ -192,7 +281,14 @@ impl Devices {
         let uses = String::from_iter(self.uses.iter().flat_map(|it| [".", it]));
         // That driver reports an error for a PCI bridge whose slots ACPI has taken.
         let kernel = "iomem=relaxed initcall_blacklist=shpcd_init";
-        format!("{} {kernel} disk={disk} uses=base{uses}", domain.cmdline())
+        let own = match domain.kind {
+            Kind::IommuIntel => " intel_iommu=on iommu.strict=1",
+            Kind::VirtioMem => " memhp_default_state=online_movable",
+            // A vCPU that has just zeroed a page hides a backend's write to it from the test.
+            _ if self.server.is_some() => " init_on_alloc=0",
+            _ => "",
+        };
+        format!("{} {kernel}{own} disk={disk} uses=base{uses}", domain.cmdline())
     }
 
     /// The definition of `domain`, which is of this kind.
@@ -202,7 +298,8 @@ impl Devices {
         let [kernel, initrd, image, console] = ["kernel", "initrd", "qcow2", "console"]
             .map(|it| domain.file(it).display().to_string());
         let (uuid, mac, cmdline) = (domain.uuid(), domain.mac(), self.cmdline(domain));
-        let others = self.others.replace("@SOCKET@", &channel_socket(domain));
+        let [settings, others] = [settings, self.others].map(|text| fill_in(text, domain));
+        let ioapic = if domain.kind == Kind::IommuIntel { "<ioapic driver='qemu'/>" } else { "" };
         // `alter` adds the last vCPU of such a domain while it runs.
         let current = if domain.kind == Kind::Tuned { 1 } else { *vcpus };
         let target = match *bus {
@@ -218,6 +315,10 @@ impl Devices {
             Port::Bridge => ("bridge", format!("bridge='{BRIDGE}'")),
             Port::Network => ("network", "network='default'".into()),
             Port::OpenVswitch => ("bridge", "bridge='br-int'".into()),
+            Port::Dpdk => (
+                "vhostuser",
+                format!("type='unix' path='{}' mode='server'", domain.backend_socket()),
+            ),
             Port::Macvtap => ("direct", "dev='card' mode='bridge'".into()),
         };
         format!(
@@ -229,7 +330,7 @@ impl Devices {
                  <type arch='x86_64' machine='{machine}'>hvm</type>
                  <kernel>{kernel}</kernel><initrd>{initrd}</initrd><cmdline>{cmdline}</cmdline>
                </os>
-               <features><acpi/><apic/></features>
+               <features><acpi/><apic/>{ioapic}</features>
                <on_reboot>destroy</on_reboot>
                <devices>
                  <disk type='{storage}' device='{device}'>
@@ -281,10 +382,11 @@ impl Devices {
                  cable lan; ip link set lan master {NETWORK_BRIDGE}"
             ),
             // In user space, since this kernel may lack the module.
-            Port::OpenVswitch => "mkdir -p /run/openvswitch; ovsdb-tool create /run/openvswitch/db
+            Port::OpenVswitch | Port::Dpdk => "mkdir -p /run/openvswitch; ovsdb-tool create /run/openvswitch/db
                  ovsdb-server /run/openvswitch/db --remote=punix:/run/openvswitch/db.sock --detach
                  ovs-vsctl --no-wait init -- set Open_vSwitch . other_config:userspace-tso-enable=true
-                 /usr/lib/openvswitch-switch/ovs-vswitchd --detach; cable switch
+                 PATH=/usr/lib/openvswitch-switch-dpdk:/usr/lib/openvswitch-switch:$PATH
+                 $(command -v ovs-vswitchd-dpdk || echo ovs-vswitchd) --detach --pidfile --log-file=/run/openvswitch/log; cable switch
                  ovs-vsctl add-br br-int -- set bridge br-int datapath_type=netdev -- add-port br-int switch"
                 .into(),
             Port::Macvtap => format!(
@@ -293,7 +395,8 @@ impl Devices {
         };
         let filter = "echo \"<filter name='no-ipv6' chain='root'><rule action='drop' direction='inout'>\
                       <mac protocolid='ipv6'/></rule></filter>\" | virsh nwfilter-define /dev/stdin";
-        let mut steps = vec![(format!("{:?}", self.port), port.as_str())];
+        let switch = if self.port == Port::Dpdk { Port::OpenVswitch } else { self.port };
+        let mut steps = vec![(format!("{switch:?}"), port.as_str())];
         steps.extend((domain.kind == Kind::Filtered).then(|| ("filter".into(), filter)));
         steps.extend(self.uses.contains(&"tpm").then(|| ("tpm".into(), "mkdir -pm 777 /var/tpm")));
         for (name, step) in steps {
@@ -305,7 +408,20 @@ impl Devices {
             );
             rig.script(host, &script)?;
         }
-        Ok(())
+        self.server.map_or(Ok(()), |server| server.prepare_host(rig, host, domain))
+    }
+
+    /// Asks a virtio-mem on any host for its other size. It goes past libvirt, whose job would make it wait
+    /// for the move's end, and so stands for a change that the guest has yet to finish.
+    pub fn resize(rig: &Rig, domain: &Domain, turn: usize) {
+        let (name, bytes) = (&domain.name, PLUGGED_MIB[turn % 2] << 20);
+        for host in rig.hosts() {
+            let set = format!("qom-set /machine/peripheral/virtiomem0 requested-size {bytes}");
+            // Only one of them runs it.
+            if rig.virsh(host, &format!("domstate {name}")).is_ok_and(|state| state == "running") {
+                _ = rig.virsh(host, &format!("qemu-monitor-command {name} --hmp {set}"));
+            }
+        }
     }
 
     /// Waits until the guest has used each device once more.
@@ -343,6 +459,21 @@ impl Devices {
         let console = fs::read(domain.file("console"))?;
         Ok(String::from_utf8_lossy(&console).matches("device: ").count() as u64)
     }
+}
+
+/// Replaces each `@WORD@` of a kind's XML.
+fn fill_in(text: &str, domain: &Domain) -> String {
+    let file = |extension| domain.file(extension).display().to_string();
+    let words = [
+        ("@TRANSLATED_DISK@", TRANSLATED_DISK.into()),
+        ("@SOCKET@", channel_socket(domain)),
+        ("@BACKEND@", domain.backend_socket()),
+        ("@RAW@", file("raw")),
+        ("@FS@", file("fs")),
+        ("@MIB@", domain.memory_mib.to_string()),
+        ("@LAST_VCPU@", (domain.vcpus - 1).to_string()),
+    ];
+    words.iter().fold(text.into(), |text, (word, value)| text.replace(word, value))
 }
 
 /// Where CloudStack puts its own.

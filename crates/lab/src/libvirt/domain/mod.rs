@@ -2,6 +2,7 @@
 
 mod backend;
 mod devices;
+mod served;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -11,6 +12,7 @@ use decant_api::MigrationEngine;
 
 pub use self::backend::DEVICE_DIRECTORY;
 pub use self::devices::Devices;
+pub use self::served::Server;
 use crate::progress::progress;
 use crate::qemu::{BRIDGE, linux};
 use crate::testbed::Libvirtd;
@@ -23,6 +25,12 @@ pub const LOCAL_DIRECTORY: &str = "/var/lib/libvirt/images";
 
 /// Enough for a few copies of a [`Kind::Hugetlb`] domain.
 const HUGE_PAGES: u64 = 2048;
+
+const SHARED_RAM: &str =
+    "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>";
+
+const ASKS_FOR_STREAM: &str =
+    "<metadata><d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine></metadata>";
 
 /// How a domain differs from the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -45,8 +53,8 @@ pub enum Kind {
     I440fx,
     /// A disk that is read by io_uring
     IoUring,
-    /// A second disk that another process serves by vhost-user, which only libvirt can move
-    VhostUser,
+    /// A second disk that another process serves by vhost-user, and a mark that asks for QEMU's stream
+    Streamed,
     /// Under KVM, with the kernel writing its packets into RAM
     VhostNet,
     /// The same, with two queues
@@ -105,6 +113,24 @@ pub enum Kind {
     VirtInstallGeneric,
     /// As virt-install makes one for Windows 11, with UEFI and a TPM
     VirtInstallWindows,
+    /// Intel's IOMMU, which translates a disk's addresses
+    IommuIntel,
+    /// The same with virtio's
+    IommuVirtio,
+    /// virtio-mem, which grows and shrinks while it moves
+    VirtioMem,
+    /// RAM in a file that QEMU preallocates, and empties as it exits
+    Discard,
+    /// A second card with user networking
+    UserNetwork,
+    /// A second disk that qemu-storage-daemon serves
+    VhostUserDisk,
+    /// A port of Open vSwitch with DPDK
+    VhostUserNet,
+    /// A directory that libvirt has virtiofsd serve
+    Virtiofs,
+    /// The same by a virtiofsd that the operator runs
+    VirtiofsSocket,
 }
 
 impl Kind {
@@ -150,7 +176,7 @@ impl Kind {
     /// How many queues of its card each carry a stream that waits in its RAM.
     pub(super) fn checked_queues(self) -> u16 {
         match self {
-            Self::VhostNet => 1,
+            Self::VhostNet | Self::VhostUserNet => 1,
             Self::VhostQueues | Self::Multiqueue => 2,
             _ => 0,
         }
@@ -172,10 +198,21 @@ impl Kind {
         matches!(self, Self::LocalDisk | Self::LocalOverlay)
     }
 
+    /// Whether the engine must finish its move in precopy.
+    pub fn has_no_postcopy(self) -> bool {
+        Devices::server_of(self).is_some()
+    }
+
+    /// Whether `libvirt kinds` also moves it paused, and compares all its RAM.
+    pub fn is_compared(self) -> bool {
+        matches!(self, Self::IommuIntel | Self::IommuVirtio | Self::VirtioMem | Self::UserNetwork)
+            || self.has_no_postcopy()
+    }
+
     /// Who should move it.
     pub fn engine(self) -> MigrationEngine {
         match self {
-            Self::VhostUser | Self::Unshared => MigrationEngine::Libvirt,
+            Self::Streamed | Self::Unshared => MigrationEngine::Libvirt,
             _ => MigrationEngine::Decant,
         }
     }
@@ -369,20 +406,15 @@ impl Domain {
             Kind::HotAdded => {
                 format!("<maxMemory slots='2' unit='MiB'>{}</maxMemory>", self.memory_mib * 2)
             }
-            Kind::Memfd | Kind::VhostUser => {
-                "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
-                    .into()
-            }
+            Kind::Memfd => SHARED_RAM.into(),
+            Kind::Streamed => format!("{SHARED_RAM}{ASKS_FOR_STREAM}"),
             // In the nested machine, QEMU's emulator corrupts a vCPU that runs on CPU 0.
             Kind::VhostNet | Kind::VhostQueues => {
                 let pin = |it| format!("<vcpupin vcpu='{it}' cpuset='1-3'/>");
                 format!("<cputune>{}</cputune>", String::from_iter((0..self.vcpus).map(pin)))
             }
             Kind::Hugetlb => "<memoryBacking><hugepages/></memoryBacking>".into(),
-            Kind::Unshared => {
-                "<metadata><d:engine xmlns:d='urn:decant:engine'>libvirt</d:engine></metadata>"
-                    .into()
-            }
+            Kind::Unshared => ASKS_FOR_STREAM.into(),
             Kind::Nova => "<metadata>
                 <nova:instance xmlns:nova='http://openstack.org/xmlns/libvirt/nova/1.1'/>
                 </metadata>"
@@ -439,13 +471,13 @@ impl Domain {
             )
         };
         match self.kind {
-            Kind::VhostUser => format!(
+            Kind::Streamed => format!(
                 "<disk type='vhostuser' device='disk'>
                    <driver name='qemu' type='raw' queues='1'/>
                    <source type='unix' path='{}'/>
                    <target dev='vdb' bus='virtio'/>
                  </disk>",
-                self.vhost_user_socket()
+                self.streamed_disks_socket()
             ),
             Kind::Unshared | Kind::LocalDisk => format!(
                 "<disk type='file' device='disk'>
@@ -484,8 +516,8 @@ impl Domain {
         format!("{LOCAL_DIRECTORY}/{}.raw", self.name)
     }
 
-    /// Where each host serves the disk of a [`Kind::VhostUser`] domain.
-    pub fn vhost_user_socket(&self) -> String {
+    /// Where each host serves the disk of a [`Kind::Streamed`] domain.
+    pub fn streamed_disks_socket(&self) -> String {
         format!("/run/{}.sock", self.name)
     }
 }
