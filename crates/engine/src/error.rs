@@ -59,6 +59,11 @@ pub enum Error {
     /// The migration ended while a thread was working for it.
     #[error("the migration has ended")]
     Ended,
+    /// A mirror's write that the relay had answered has not reached the copy, for this reason.
+    #[error(
+        "a copy failed: {0}; check the link, and the destination's QEMU, its storage and its space"
+    )]
+    CopyFailed(String),
     /// The handshake failed.
     #[error(transparent)]
     Refused(#[from] Refusal),

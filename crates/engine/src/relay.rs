@@ -18,7 +18,7 @@ const MAX_STREAMS: usize = 512;
 
 /// One relayed stream.
 pub struct Stream {
-    local: UnixStream,
+    pub local: UnixStream,
     pub sender: Sender,
 }
 
@@ -105,12 +105,12 @@ fn ended() -> io::Error {
 }
 
 impl Stream {
-    /// Sends what the VMM writes, until the stream ends.
-    pub fn send_all(&self, mut pacing: impl Pacing) {
+    /// Sends what the VMM writes, until the stream ends. `vmm` reads its socket.
+    pub fn send_all(&self, mut vmm: impl Read, mut pacing: impl Pacing) {
         let (header, mut body) =
             (Header::plain(Kind::Relayed, self.sender.label()), Buffer::default());
         loop {
-            let bytes = match (&self.local).read(body.refill(0, pacing.frame_bytes())) {
+            let bytes = match vmm.read(body.refill(0, pacing.frame_bytes())) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 // A Unix socket reports a reset only after the last byte that was written to it.
                 read => read.unwrap_or(0),
@@ -129,15 +129,21 @@ impl Stream {
         }
     }
 
-    /// Gives the VMM what the peer sends, and closes the stream after the last of it.
-    pub fn receive_all(&self, mut receiver: Receiver, on_received: impl Fn(usize)) {
+    /// Gives the VMM what the peer sends, and closes the stream after the last of it. `vmm` writes to its
+    /// socket, and is dropped before the VMM can see the end.
+    pub fn receive_all(
+        &self,
+        mut receiver: Receiver,
+        mut vmm: impl Write,
+        on_received: impl Fn(usize),
+    ) {
         let mut receive = || loop {
             let (_, body) = receiver.frame(&[Kind::Relayed])?;
             if body.is_empty() {
                 return Ok::<_, net::Error>(());
             }
             on_received(body.len());
-            if (&self.local).write_all(body).is_err() {
+            if vmm.write_all(body).is_err() {
                 // `send_all` tells the peer, after the VMM's last bytes.
                 _ = self.local.shutdown(Shutdown::Both);
             }
@@ -145,6 +151,7 @@ impl Stream {
         if let Err(error) = receive() {
             tracing::debug!(%error, "a relayed stream broke");
         }
+        drop(vmm);
         self.close();
     }
 

@@ -7,6 +7,7 @@
 //! - [`delta`] encodes a page that is sent again as its changed blocks.
 //! - [`digests`] tells which pages are clean where the kernel does not track them.
 //! - [`blocks`] is the flow of disk blocks, which needs no move.
+//! - [`write_back`] answers a mirror's writes early.
 //! - [`handover`] decides which host may run the guest.
 
 // A page index or a length that wraps corrupts a guest silently. See `decant_protocol::cast`.
@@ -33,6 +34,7 @@ pub mod pages;
 pub mod relay;
 mod text;
 mod units;
+pub mod write_back;
 
 pub use buffer::Buffer;
 pub use page_set::PageSet;

@@ -70,6 +70,14 @@ pub enum Sabotage {
     StaleBlocksKept,
     /// It does so only for blocks that a broken session may have written.
     ResentZerosLeftOut,
+    /// The relay lets a mirror's flush overtake the writes that it has answered early.
+    FlushPassesWrites,
+    /// It answers the flush itself.
+    FlushAnsweredEarly,
+    /// It lets a request overtake such a write to the same blocks.
+    OverlapsUnordered,
+    /// It takes no notice when such a write fails.
+    FailedWriteForgotten,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.
@@ -104,7 +112,7 @@ impl Sabotage {
     /// Whether this is the bug to have.
     #[inline(always)]
     pub fn is_on(self) -> bool {
-        static IS_ON: [OnceLock<bool>; 64] = [const { OnceLock::new() }; _];
+        static IS_ON: [OnceLock<bool>; 256] = [const { OnceLock::new() }; _];
         let is_chosen = || std::env::var(VARIABLE).is_ok_and(|it| it == format!("{self:?}"));
         IS_ARMED && *IS_ON[self as usize].get_or_init(is_chosen)
     }

@@ -144,6 +144,9 @@ pub enum FlowError {
     Host(String),
 }
 
+/// Gives the answer to a peer's question. Several may run at once, and each may take minutes.
+pub type Handler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+
 /// Starts either end of a flow.
 pub trait BlockFlows: Send + Sync {
     /// On the destination: takes blocks from the host `source`, for these copies.
@@ -159,6 +162,16 @@ pub trait BlockFlows: Send + Sync {
         route: Route,
         disks: Vec<Arc<dyn DiskReader>>,
     ) -> Result<Arc<dyn Outflow>, FlowError>;
+
+    /// Has `handler` answer the questions of the host `source`, until the result is dropped or another takes
+    /// its `id`. Agents may reach each other only at the stream port, and must agree on a copy ahead.
+    /// Dropping it waits for no handler.
+    fn answer(&self, source: &str, id: u64, secret: &str, handler: Handler)
+    -> Box<dyn Send + Sync>;
+
+    /// Asks the handler that the route's ticket names, on a connection of its own. It tries once. A question
+    /// and an answer each have at most 1 MiB.
+    fn ask(&self, route: &Route, question: &[u8], timeout: Duration) -> Result<Vec<u8>, FlowError>;
 }
 
 /// The destination's end of a flow. Dropping it closes it.

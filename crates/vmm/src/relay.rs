@@ -20,6 +20,15 @@ pub trait Relay: Send + Sync {
     /// that cannot be connected fails the move.
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), Error>;
 
+    /// From now on, each new stream of [`Service::Nbd`] has its writes answered before the destination has
+    /// them, as by a write-back cache. A flush on that stream waits for them. If one is lost, this relay closes,
+    /// and the move fails.
+    fn answer_writes_early(&self);
+
+    /// Returns once the destination has answered all those writes. Call it while the VMM sends no more, before
+    /// anything else writes to the copies.
+    fn settle(&self) -> Result<(), Error>;
+
     /// Opens a flow of disk blocks to the move's destination. It has the move's place in the link's queue and
     /// its bandwidth limit, counts as the move's bytes, and is cancelled when this relay closes.
     fn open_blocks(

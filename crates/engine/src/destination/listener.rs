@@ -189,7 +189,7 @@ fn welcome(
         let Some(slot) = slot.filter(|_| on_standby.is_none()) else {
             return refuse(Refusal::Session);
         };
-        let source = Principal::Host(intake.source.clone());
+        let source = intake.caller.host.clone();
         let on_joined = move || {
             slot.pending.lock().authenticated(slot.from, &source);
             drop(slot);

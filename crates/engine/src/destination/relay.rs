@@ -6,10 +6,14 @@ use decant_protocol::handshake::{Refusal, Reply};
 use decant_protocol::relay::Service;
 use decant_threads::Reserved;
 use decant_vmm::Vmm;
+use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::link::Link;
 use crate::net::{Connection, Error};
 use crate::relay::{Streams, Unpaced};
+
+/// The usual 208 KiB would have this thread and QEMU's take five turns for each of a mirror's requests.
+const NBD_BUFFER_BYTES: usize = 2 << 20;
 
 pub struct Relay {
     vmm: Arc<dyn Vmm>,
@@ -35,6 +39,12 @@ impl Relay {
             }
             let replying = Reserved::new("relay-send")?;
             let local = self.vmm.open_service(service).map_err(std::io::Error::other)?;
+            // QEMU's own stream is left alone, since whatever waits in a buffer lengthens its pause.
+            if service == Service::Nbd {
+                // Only the forced option passes `wmem_max`. Without either the copy is only slower.
+                _ = setsockopt(&local, sockopt::SndBufForce, &NBD_BUFFER_BYTES)
+                    .or_else(|_| setsockopt(&local, sockopt::SndBuf, &NBD_BUFFER_BYTES));
+            }
             Ok((replying, self.streams.add(local, connection)?))
         };
         let (replying, (stream, receiver)) = open().inspect_err(|error| {
@@ -42,8 +52,10 @@ impl Relay {
         })?;
         sender.greet(accept)?;
         let replies = stream.clone();
-        replying.run(move || replies.send_all(Unpaced));
-        Ok(move |link: &Link| stream.receive_all(receiver, |bytes| link.on_received(bytes)))
+        replying.run(move || replies.send_all(&replies.local, Unpaced));
+        Ok(move |link: &Link| {
+            stream.receive_all(receiver, &stream.local, |bytes| link.on_received(bytes))
+        })
     }
 
     pub fn close(&self) {

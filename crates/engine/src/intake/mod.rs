@@ -1,91 +1,56 @@
-//! The destination's end of [the flow of disk blocks](decant_protocol::blocks). Each connection has a
-//! thread, which writes or hashes what comes on it, so a disk has as many requests as there are streams.
+//! What a host takes at its stream port apart from moves: [flows](flow) of disk blocks, and the questions by
+//! which two agents agree on one.
 
+mod flow;
 mod gate;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
 
-use decant_api::{MigrationId, Parameters};
-use decant_core::timeout;
-use decant_protocol::blocks::{self, Change, Origin, Pong, ToReader, ToWriter};
-use decant_protocol::cast::{floor, narrow};
-use decant_protocol::compression::{Codec, Decompressor};
-use decant_protocol::delta::Hasher;
-use decant_protocol::frame::{Header, Kind, Malformed};
-use decant_protocol::handshake::{Format, Hello, Lane, Refusal, RegionSize, Reply};
-use decant_protocol::message::{self, Demand};
-use decant_protocol::{BatchId, Buffer, Span};
+use decant_protocol::frame::Kind;
+use decant_protocol::handshake::{Format, Hello, Refusal, RegionSize, Reply};
 use decant_trust::{Identity, Principal};
-use decant_vmm::blocks::{self as api, DiskReader, DiskWriter, FlowError, MAX_DISKS, Ticket};
+use decant_vmm::blocks::{self, DiskWriter, FlowError, Handler, Ticket};
 use parking_lot::Mutex;
 
-use self::gate::{Gate, Shut};
-use crate::cpus::IdleMeter;
+use self::flow::Intake;
+pub use self::flow::{read_span, regions};
 use crate::link::Link;
-use crate::net::{self, Connection, Error, Receiver, Sender};
+use crate::net::{self, Connection, Error};
 use crate::secret;
-use crate::spares::{Shared, Spares};
 
-/// The most threads of one flow. Those of a broken session stay while a disk holds them.
-const MAX_CONNECTIONS: usize = 3 * (Parameters::MAX_STREAMS as usize + 1);
+/// The most questions that one handler has at once.
+const MAX_QUESTIONS: usize = 8;
 
-static TOOLS: Shared<Spares<Tools>> = Shared::new();
-
-/// What a thread needs for one frame or request.
-struct Tools {
-    decompressor: Decompressor,
-    blocks: Buffer,
-}
-
-/// The flows that a host expects, by their IDs.
+/// What a host expects, by the ID that a connection names.
 #[derive(Default)]
-pub struct Intakes(Mutex<BTreeMap<u64, Weak<Intake>>>);
+pub struct Intakes(Mutex<BTreeMap<u64, Expected>>);
 
-pub struct Intake {
-    ticket: Ticket,
-    pub source: String,
-    /// Each disk's size.
-    sizes: Vec<u64>,
-    gate: Gate,
-    link: Link,
-    tools: Arc<Spares<Tools>>,
-    connections: Mutex<Connections>,
+/// Who may connect.
+#[derive(Clone)]
+pub struct Caller {
+    pub host: Principal,
+    secret: String,
 }
 
-struct Connections {
-    session: u64,
-    /// Those of that session. `None` once the flow is closed.
-    senders: Option<BTreeMap<Lane, Sender>>,
-    threads: usize,
-    heard_at: Instant,
-    is_background: bool,
+#[derive(Clone)]
+pub struct Expected {
+    pub caller: Caller,
+    service: Service,
 }
 
-/// The caller's hold on an [`Intake`], which its connections' threads would otherwise keep open.
-struct Handle(Arc<Intake>);
+#[derive(Clone)]
+enum Service {
+    Flow(Weak<Intake>),
+    /// With the number of questions that it has now.
+    Questions(Weak<Handler>, Arc<AtomicUsize>),
+}
 
-/// Each disk as the handshake lists it, so that hosts whose disks differ refuse each other.
-pub fn regions(sizes: &[u64]) -> Result<Vec<RegionSize>, FlowError> {
-    if sizes.len() > MAX_DISKS {
-        return Err(FlowError::Host(format!("a copy has at most {MAX_DISKS} disks")));
+impl Caller {
+    pub fn new(host: &str, secret: &str) -> Self {
+        Self { host: Principal::Host(host.into()), secret: secret.into() }
     }
-    let region = |(index, &bytes)| RegionSize { name: format!("disk{index}"), bytes };
-    Ok(sizes.iter().enumerate().map(region).collect())
-}
-
-/// Fills `room` with the blocks of `span`. Past the disk's end they are zeros.
-pub fn read_span(
-    disk: &dyn DiskReader,
-    origin: Origin,
-    span: Span,
-    room: &mut [u8],
-) -> std::io::Result<()> {
-    let range = origin.bytes(span, disk.bytes());
-    let (inside, beyond) = room.split_at_mut(blocks::length(&range));
-    beyond.fill(0);
-    disk.read(range.start, inside)
 }
 
 impl Intakes {
@@ -95,236 +60,84 @@ impl Intakes {
         port: u16,
         source: &str,
         disks: Vec<Arc<dyn DiskWriter>>,
-    ) -> Result<Arc<dyn api::Intake>, FlowError> {
-        let sizes = Vec::from_iter(disks.iter().map(|disk| disk.bytes()));
-        regions(&sizes)?;
+    ) -> Result<Arc<dyn blocks::Intake>, FlowError> {
         let id = u64::from_le_bytes(secret::draw());
         let secret = format!("{:032x}", u128::from_le_bytes(secret::draw()));
-        let connections = Connections {
-            session: 0,
-            senders: Some(BTreeMap::new()),
-            threads: 0,
-            heard_at: Instant::now(),
-            is_background: false,
-        };
-        let intake = Arc::new(Intake {
-            ticket: Ticket { id, secret, port },
-            source: source.into(),
-            sizes,
-            gate: Gate::new(disks),
-            link: link.clone(),
-            tools: TOOLS.get(),
-            connections: connections.into(),
-        });
-        let mut all = self.0.lock();
-        all.retain(|_, intake| intake.strong_count() > 0);
-        all.insert(id, Arc::downgrade(&intake));
-        Ok(Arc::new(Handle(intake)))
+        let caller = Caller::new(source, &secret);
+        let handle = Intake::open(link, source, Ticket { id, secret, port }, disks)?;
+        self.add(id, caller, Service::Flow(Arc::downgrade(&handle.0)));
+        Ok(Arc::new(handle))
     }
 
-    /// The flow that a new connection names, if it names one.
-    pub fn find(&self, connection: &Connection) -> Option<Arc<Intake>> {
-        self.0.lock().get(&connection.sender.label().migration)?.upgrade()
+    /// Takes questions until the result is dropped.
+    pub fn answer(&self, caller: Caller, id: u64, handler: Handler) -> Arc<Handler> {
+        let handler = Arc::new(handler);
+        self.add(id, caller, Service::Questions(Arc::downgrade(&handler), Arc::default()));
+        handler
+    }
+
+    fn add(&self, id: u64, caller: Caller, service: Service) {
+        let mut all = self.0.lock();
+        all.retain(|_, expected| expected.is_open());
+        all.insert(id, Expected { caller, service });
+    }
+
+    /// What a new connection names, unless that is a move.
+    pub fn find(&self, connection: &Connection) -> Option<Expected> {
+        let label = connection.sender.label();
+        let all = self.0.lock();
+        all.get(&label.migration).filter(|it| label.epoch == 0 && it.is_open()).cloned()
     }
 }
 
-impl Intake {
-    /// Answers a greeting, and serves its connection to the end. `on_joined` is called once the flow
+impl Expected {
+    fn is_open(&self) -> bool {
+        match &self.service {
+            Service::Flow(intake) => intake.strong_count() > 0,
+            Service::Questions(handler, _) => handler.strong_count() > 0,
+        }
+    }
+
+    /// Answers a greeting, and serves its connection to the end. `on_joined` is called once the service
     /// bounds that connection.
     pub fn welcome(
         &self,
-        connection: Connection,
+        mut connection: Connection,
         hello: &Hello,
         identity: Option<&Identity>,
         format: &Format,
         on_joined: impl FnOnce(),
     ) -> Result<(), Error> {
+        identity.inspect(|identity| connection.close_if_revoked(identity, || false));
         if connection.is_revoked(identity) {
             return Err(net::revoked());
         }
-        identity.inspect(|identity| connection.close_if_revoked(identity, || false));
-        let is_source =
-            identity.is_none() || connection.peer() == Some(Principal::Host(self.source.clone()));
-        let regions = regions(&self.sizes).expect("they were counted");
-        let joined = (is_source.then_some(()).ok_or(Refusal::Unknown))
-            .and_then(|()| hello.check(&self.ticket.secret, 0, &regions, format))
-            .and_then(|_| self.join(hello, &connection.sender));
-        if let Err(refusal) = joined {
-            return connection.sender.greet(&Reply::Err(refusal));
-        }
-        on_joined();
-        // A source pings all the time, but a bulk stream is silent for as long as it yields the link.
-        let Connection { sender, mut receiver, .. } = match hello.lane {
-            Lane::Control => connection.with_timeout(Some(timeout::SLOW_START)),
-            _ => connection.with_timeout(Some(timeout::CONNECTION)).without_read_timeout(),
+        let (sender, accept) = (connection.sender.clone(), Reply::Ok(format.clone()));
+        let is_caller = identity.is_none() || connection.peer().as_ref() == Some(&self.caller.host);
+        let check = |regions: &[RegionSize]| {
+            is_caller.then_some(()).ok_or(Refusal::Unknown)?;
+            hello.check(&self.caller.secret, 0, regions, format)
         };
-        let ended = sender.greet(&Reply::Ok(format.clone())).and_then(|()| match hello.lane {
-            Lane::Control => self.answer_pings(&sender, &mut receiver),
-            _ => self.serve_stream(hello, &mut receiver),
-        });
-        self.leave(hello.session);
-        ended
-    }
-
-    fn join(&self, hello: &Hello, sender: &Sender) -> Result<(), Refusal> {
-        let Connections { session, senders, threads, .. } = &mut *self.connections.lock();
-        let senders = senders.as_mut().ok_or(Refusal::Unknown)?;
-        if hello.session > *session {
-            *session = hello.session;
-            std::mem::take(senders).values().for_each(Sender::close);
-        }
-        let has_place = hello.session == *session
-            && *threads < MAX_CONNECTIONS
-            && matches!(hello.lane, Lane::Control | Lane::Bulk(_))
-            && !senders.contains_key(&hello.lane);
-        has_place.then_some(()).ok_or(Refusal::Session)?;
-        senders.insert(hello.lane, sender.clone());
-        *threads += 1;
-        Ok(())
-    }
-
-    /// A session ends with the first of its connections, which also frees the threads of a source that has
-    /// gone silent.
-    fn leave(&self, session: u64) {
-        let connections = &mut *self.connections.lock();
-        connections.threads -= 1;
-        if let Some(senders) =
-            connections.senders.as_mut().filter(|_| connections.session == session)
-        {
-            std::mem::take(senders).values().for_each(Sender::close);
-            connections.session = session.saturating_add(1);
-        }
-    }
-
-    fn answer_pings(&self, sender: &Sender, receiver: &mut Receiver) -> Result<(), Error> {
-        // Each session is a member of its own, so that no reservation waits for one that has ended.
-        let id = MigrationId(u64::from_le_bytes(secret::draw()));
-        let (_membership, mut idle_meter) = (self.link.join(id), IdleMeter::new());
-        let (mut wanted, mut of_moves) = (Demand::Idle, self.link.frames_of_moves());
-        loop {
-            let ToWriter::Ping { demand, claim, is_background } = receiver.message()? else {
-                return Err(Malformed::Invalid("it belongs on a bulk stream").into());
-            };
-            {
-                let connections = &mut *self.connections.lock();
-                (connections.heard_at, connections.is_background) = (Instant::now(), is_background);
-            }
-            claim.inspect(|&claim| self.link.on_claim(id, claim, 0));
-            wanted = demand.unwrap_or(wanted);
-            let earlier = std::mem::replace(&mut of_moves, self.link.frames_of_moves());
-            sender.tell(&ToReader::Pong(Pong {
-                advice: self.link.advise(&self.source, wanted),
-                grant: self.link.grant(id),
-                idle_cores: idle_meter.read().map(|idle| narrow(floor(idle.cores * 100.0))),
-                is_busy: self.gate.is_busy(),
-                has_moves: of_moves != earlier,
-            }));
-        }
-    }
-
-    fn serve_stream(&self, hello: &Hello, receiver: &mut Receiver) -> Result<(), Error> {
-        let (session, key) = (hello.session, hello.delta_key.unwrap_or_default());
-        let hasher = decant_memory::fastest_hasher(&key);
-        loop {
-            let (header, body) = receiver.frame(Kind::IN_SESSION)?;
-            match self.connections.lock().is_background {
-                true => self.link.on_received_ahead(body.len()),
-                false => self.link.on_received(body.len()),
-            }
-            let mut tools = self.tools.take().unwrap_or_else(|| Tools {
-                decompressor: Decompressor::new(decant_memory::fastest_widelz()),
-                blocks: Buffer::default(),
-            });
-            let answer = match header.kind {
-                Kind::Message => match message::decode(body)? {
-                    ToWriter::Hash(id, origin, spans) => {
-                        origin.check(&spans, &self.sizes)?;
-                        self.hash(session, id, origin, &spans, &hasher, &mut tools.blocks)
-                    }
-                    ToWriter::Flush => self.gate.flush(session).map(|()| ToReader::Flushed),
-                    ToWriter::Ping { .. } => {
-                        return Err(Malformed::Invalid("it is no bulk stream's").into());
-                    }
-                },
-                _ => self.write(session, header, body, &mut tools.decompressor)?,
-            };
-            self.tools.give_back(tools);
-            let answer = match answer {
-                Ok(answer) => answer,
-                // The session stays, so that the source is sure to hear why.
-                Err(Shut::Failed(failure)) => ToReader::Failed(failure),
-                Err(Shut::Stale) => return Ok(()),
-            };
-            self.control(session).ok_or(Malformed::Invalid("its session is over"))?.tell(&answer);
-        }
-    }
-
-    fn control(&self, session: u64) -> Option<Sender> {
-        let connections = self.connections.lock();
-        let senders = connections.senders.as_ref().filter(|_| connections.session == session)?;
-        senders.get(&Lane::Control).cloned()
-    }
-
-    fn write(
-        &self,
-        session: u64,
-        header: Header,
-        body: &[u8],
-        decompressor: &mut Decompressor,
-    ) -> Result<Result<ToReader, Shut>, Malformed> {
-        let body = match Codec::of(header.kind) {
-            Some(codec) => decompressor.decompress(codec, body)?,
-            None => body,
+        let served = match &self.service {
+            Service::Flow(intake) => intake.upgrade().ok_or(Refusal::Unknown).and_then(|intake| {
+                check(&intake.regions)?;
+                intake.join(hello, &sender)?;
+                on_joined();
+                Ok(intake.serve(connection, hello, &accept))
+            }),
+            Service::Questions(handler, questions) => check(&[]).and_then(|_| {
+                let handler = Handler::clone(&*handler.upgrade().ok_or(Refusal::Unknown)?);
+                let one_more = |count| (count < MAX_QUESTIONS).then_some(count + 1);
+                questions.fetch_update(Relaxed, Relaxed, one_more).map_err(|_| Refusal::Session)?;
+                on_joined();
+                let answered = sender.greet(&accept).and_then(|()| {
+                    let question = connection.receiver.frame(&[Kind::Message])?.1;
+                    sender.send(Kind::Message, handler(question))
+                });
+                questions.fetch_sub(1, Relaxed);
+                Ok(answered)
+            }),
         };
-        let (disk, changes) = blocks::parse(body, &self.sizes)?;
-        Ok(self.gate.enter(session, |disks| {
-            changes.into_iter().try_for_each(|change| match change {
-                Change::Write(offset, data) => disks[disk].write(offset, data),
-                Change::Zero(range) => disks[disk].zero(range),
-            })?;
-            Ok(ToReader::Written(header.batch))
-        }))
-    }
-
-    fn hash(
-        &self,
-        session: u64,
-        id: BatchId,
-        origin: Origin,
-        spans: &[Span],
-        hasher: &Hasher,
-        blocks: &mut Buffer,
-    ) -> Result<ToReader, Shut> {
-        self.gate.enter(session, |disks| {
-            let mut digests = Vec::new();
-            for &span in spans {
-                let room = blocks.refill(0, span.bytes().len());
-                read_span(&*disks[usize::from(origin.disk)], origin, span, room)?;
-                digests.extend(room.as_chunks().0.iter().flat_map(|it| hasher.hash(it).digest()));
-            }
-            Ok(ToReader::Digests(id, digests))
-        })
-    }
-}
-
-impl api::Intake for Handle {
-    fn ticket(&self) -> Ticket {
-        self.0.ticket.clone()
-    }
-
-    fn silence(&self) -> Duration {
-        self.0.connections.lock().heard_at.elapsed()
-    }
-
-    fn close(&self) {
-        let senders = self.0.connections.lock().senders.take();
-        senders.iter().flat_map(BTreeMap::values).for_each(Sender::close);
-        self.0.gate.close();
-    }
-}
-
-impl Drop for Handle {
-    fn drop(&mut self) {
-        api::Intake::close(self);
+        served.unwrap_or_else(|refusal| sender.greet(&Reply::Err(refusal)))
     }
 }

@@ -34,7 +34,7 @@ use crate::spares::{Shared, Spares};
 use decant_core::timeout;
 
 /// Enough for any message but the device state and the bitmap of final pages.
-const SMALL_FRAME_BYTES: usize = 1 << 20;
+pub const SMALL_FRAME_BYTES: usize = 1 << 20;
 
 /// A longer frame of pages is read into one of [`BODIES`]. A host may have hundreds of connections, of
 /// which few are in the middle of a frame.
@@ -381,7 +381,8 @@ impl Sender {
         _ = self.send(Kind::Message, message::encode(message));
     }
 
-    fn send(&self, kind: Kind, body: Vec<u8>) -> Result<(), Error> {
+    /// Sends a frame that has no round or batch.
+    pub fn send(&self, kind: Kind, body: Vec<u8>) -> Result<(), Error> {
         self.frame(Header::plain(kind, self.label), &mut body.into()).map(drop)
     }
 

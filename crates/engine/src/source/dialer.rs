@@ -16,6 +16,7 @@ use decant_protocol::message::{self, Reason, ToDestination, ToSource};
 use decant_vmm::Invitation;
 
 use super::deltas::Encoder;
+use super::write_back::Caches;
 use crate::host::Host;
 use crate::link::Flow;
 use crate::net::{self, Connection, FarEnd};
@@ -25,12 +26,16 @@ use crate::{Error, Move};
 /// libvirt's cookie is a few hundred bytes, and a certificate's name or two.
 const MAX_INVITATION_BYTES: usize = 32 << 10;
 
+/// As long as a mirror that has caught up may stand still.
+const MAX_WRITE_SILENCE: Duration = Duration::from_secs(15);
+
 pub struct Dialer {
     pub this: Move,
     pub flow: Flow,
     pub host: Arc<Host>,
     pub deltas: Encoder,
     pub relayed: Streams,
+    pub caches: Caches,
     /// Whether the VMM copies disks beside the engine, so that its destination invites it too.
     pub has_mirror: AtomicBool,
     acknowledged_bytes: AtomicU64,
@@ -60,6 +65,7 @@ impl Dialer {
             flow: host.link.flow(this.id(), address.ip(), this.attempt().parameters.bandwidth),
             deltas: Encoder::new(this.pages()),
             relayed: Streams::default(),
+            caches: Caches::default(),
             this,
             host,
             has_mirror: false.into(),
@@ -80,6 +86,17 @@ impl Dialer {
 
     pub fn acknowledged_bytes(&self) -> u64 {
         self.acknowledged_bytes.load(Ordering::Relaxed)
+    }
+
+    /// For how long a write that was answered early has waited while the destination has answered nothing, if
+    /// one waits. It fails once that is too long.
+    pub fn unanswered_writes(&self) -> Result<Option<Duration>, Error> {
+        match self.caches.silence() {
+            Some(silence) if silence > MAX_WRITE_SILENCE => {
+                Err(Error::CopyFailed(format!("nothing was copied for {MAX_WRITE_SILENCE:?}")))
+            }
+            silence => Ok(silence),
+        }
     }
 
     /// Opens a session. Once the destination has accepted it, the one before is over.

@@ -19,6 +19,9 @@ use crate::Error;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
+/// The copies have not caught up while the destination has left writes unanswered for longer.
+const MAX_SILENCE_IN_STEP: Duration = Duration::from_secs(1);
+
 /// Polls the VMM on a thread of its own, until it is dropped.
 pub struct Mirror {
     dialer: Arc<Dialer>,
@@ -80,5 +83,13 @@ fn poll(dialer: &Dialer, mirror: &dyn DiskMirror) -> Result<MirrorFigures, decan
             is_supervised: this.is_supervised(),
             is_preempted: flow.is_held(),
         })
-        .inspect(|it| this.set_remaining_disk_bytes(it.remaining))
+        .and_then(|figures| {
+            this.set_remaining_disk_bytes(figures.remaining);
+            // QEMU takes a write that was answered early for copied, and the pause would wait for it.
+            let silence = figures.is_in_step.then(|| dialer.unanswered_writes()).transpose();
+            let silence =
+                silence.map_err(|error| decant_vmm::Error::failed("copy its disks", error))?;
+            let is_in_step = silence.is_some_and(|silence| silence <= Some(MAX_SILENCE_IN_STEP));
+            Ok(MirrorFigures { is_in_step, ..figures })
+        })
 }

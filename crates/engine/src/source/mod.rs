@@ -40,6 +40,7 @@ mod tests;
 mod throttle;
 mod transfer_rate;
 mod worker;
+mod write_back;
 
 use std::sync::Arc;
 use std::time::Instant;

@@ -27,6 +27,8 @@ const MIN_FRAME_BYTES: usize = 32 << 10;
 /// A test holds QEMU's own stream once this much has arrived, which is more than its set-up.
 const HELD_AFTER_BYTES: u64 = 256 << 10;
 
+const SETTLE_POLL: Duration = Duration::from_micros(500);
+
 const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,11 +57,30 @@ impl Relay {
         let reserve = |name| dialer.host.cpus.confine(|| Reserved::new(name));
         let (sending, receiving) = (reserve("relay-send")?, reserve("relay-receive")?);
         let connection = dial(&dialer, service)?;
+        let relay = self.clone();
+        let cache = (service == Service::Nbd)
+            .then(|| dialer.caches.add(&local, move |why| relay.on_write_lost(why)));
+        let cache = cache.transpose().map_err(broken)?.flatten();
         let (stream, receiver) = dialer.relayed.add(local, connection).map_err(broken)?;
         let (delivered, outgoing) = (stream.sender.traffic().delivered, stream.clone());
-        sending.run(move || outgoing.send_all(Scheduled { dialer, delivered }));
-        receiving.run(move || stream.receive_all(receiver, |_| {}));
+        let pacing = Scheduled { dialer, delivered };
+        if let Some((requests, replies)) = cache {
+            sending.run(move || outgoing.send_all(requests, pacing));
+            receiving.run(move || stream.receive_all(receiver, replies, |_| {}));
+        } else {
+            sending.run(move || outgoing.send_all(&outgoing.local, pacing));
+            receiving.run(move || stream.receive_all(receiver, &stream.local, |_| {}));
+        }
         Ok(())
+    }
+
+    /// Closes the relay, so that the VMM cannot connect again and have a flush succeed. A VMM that has
+    /// itself ended the stream may have exited, and is left to tell its own reason.
+    fn on_write_lost(&self, why: Option<String>) {
+        if let Ok(dialer) = self.open_dialer() {
+            why.into_iter().for_each(|why| dialer.this.abandon_for(Error::CopyFailed(why).into()));
+            dialer.relayed.close();
+        }
     }
 
     /// Other guests' VMMs may have the same user as this one's. libvirtd connects on a VMM's behalf.
@@ -92,6 +113,19 @@ impl decant_vmm::Relay for Relay {
 
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), decant_vmm::Error> {
         self.listen(service, listener).map_err(unreached)
+    }
+
+    fn answer_writes_early(&self) {
+        self.dialer.upgrade().inspect(|dialer| dialer.caches.enable());
+    }
+
+    fn settle(&self) -> Result<(), decant_vmm::Error> {
+        while self.open_dialer().and_then(|it| it.unanswered_writes()).map_err(unreached)?.is_some()
+        {
+            std::thread::sleep(SETTLE_POLL);
+        }
+        // A write that was lost has closed the relay.
+        self.open_dialer().map(drop).map_err(unreached)
     }
 
     fn open_blocks(

@@ -17,6 +17,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use crate::pair::{Flag, Pair, loopback, until};
+use crate::relay::Relayed;
 use crate::revocation::Hosts;
 use crate::wiretap::{self, Fate, Frame, Tap, pass};
 
@@ -132,14 +133,7 @@ impl Copying {
     }
 
     fn open_with(&self, adjust: impl FnOnce(&mut Route)) -> Arc<dyn Outflow> {
-        let mut route = Route {
-            host: "b".into(),
-            address: loopback(0).ip(),
-            ticket: self.intake.ticket(),
-            streams: 4,
-            bandwidth: None,
-            is_background: false,
-        };
+        let mut route = route(self.intake.ticket());
         adjust(&mut route);
         let readers = self.disks.iter().map(|disk| disk.clone() as _).collect();
         BlockFlows::open(&self.pair.source, route, readers).unwrap()
@@ -166,6 +160,11 @@ impl Copying {
             assert!(*disk.contents.lock() == *copy.contents.lock());
         }
     }
+}
+
+fn route(ticket: Ticket) -> Route {
+    let (host, address) = ("b".into(), loopback(0).ip());
+    Route { host, address, ticket, streams: 4, bandwidth: None, is_background: false }
 }
 
 fn data(disk: usize, range: Range<u64>) -> Extent {
@@ -404,4 +403,44 @@ fn a_wrong_ticket_host_size_or_extent_is_refused_before_any_write() {
     let writers = vec![copying.copies[0].clone() as _];
     copying.intake = copying.pair.destination.expect("c", writers).unwrap();
     assert!(matches!(refusal(&copying, |_| {}), FlowError::Refused(_)));
+}
+
+#[test]
+fn a_question_is_answered_only_for_its_host_and_secret_and_until_the_handler_is_dropped() {
+    let pair = Hosts::new().pair(Postcopy::Auto, None);
+    let echo: Handler = Arc::new(|question| question.iter().rev().copied().collect());
+    let ask = |secret: &str, question: &[u8]| {
+        let ticket = Ticket { id: 5, secret: secret.into(), port: pair.destination.port() };
+        pair.source.ask(&route(ticket), question, std::time::Duration::from_secs(60))
+    };
+    let of_another_host = pair.destination.answer("c", 5, "secret", echo.clone());
+    assert!(matches!(ask("secret", b"ab"), Err(FlowError::Refused(_))));
+    let handler = pair.destination.answer("a", 5, "secret", echo);
+    drop(of_another_host);
+    assert_eq!(ask("secret", b"ab"), Ok(b"ba".into()));
+    assert_eq!(ask("secret", &[7; MIB]).map(|answer| answer.len()), Ok(MIB));
+    assert!(matches!(ask("secret", &[7; MIB + 1]), Err(FlowError::Host(_))));
+    assert!(matches!(ask("guess", b"ab"), Err(FlowError::Refused(_))));
+    drop(handler);
+    assert!(matches!(ask("secret", b"ab"), Err(FlowError::Refused(_))));
+}
+
+#[test]
+fn a_moves_flow_counts_as_its_bytes_and_ends_with_it() {
+    let Relayed { pair, moves, relay, may_finish, .. } = Relayed::new();
+    let copying = Copying::on(pair, &[noise(1, MIB)], &[vec![0; MIB]]);
+    let flow = relay.open_blocks(copying.intake.ticket(), vec![copying.disks[0].clone()]).unwrap();
+    flow.pass(&copying.all(), Manner::OntoZeros).unwrap();
+    copying.assert_durable();
+    assert_eq!(moves.out.disk_progress().sent_bytes, flow.progress().wire_bytes);
+    let has_ended = Flag::default();
+    let ended = has_ended.clone();
+    copying.disks[0].before(move |_| {
+        moves.out.cancel().unwrap();
+        ended.wait("the pass has ended");
+        Ok(())
+    });
+    assert_eq!(flow.pass(&copying.all(), Manner::Overwrite), Err(FlowError::Cancelled));
+    has_ended.raise();
+    may_finish.raise();
 }

@@ -40,3 +40,4 @@ mod revocation;
 mod threads;
 mod tracking;
 mod wiretap;
+mod write_back;

@@ -16,17 +16,17 @@ use decant_vmm::{Relay, Service};
 use crate::pair::{Flag, Moves, Pair, loopback};
 use crate::wiretap::{self, Fate, Frame};
 
-struct Relayed {
-    pair: Pair,
-    moves: Moves,
-    relay: Arc<dyn Relay>,
+pub struct Relayed {
+    pub pair: Pair,
+    pub moves: Moves,
+    pub relay: Arc<dyn Relay>,
     /// The destination's NBD server.
     server: UnixListener,
-    may_finish: Flag,
+    pub may_finish: Flag,
 }
 
 impl Relayed {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::start(Pair::new(Postcopy::Never), wiretap::pass)
     }
 
@@ -44,7 +44,7 @@ impl Relayed {
     }
 
     /// The source's and the destination's end of a new stream.
-    fn open(&self) -> (UnixStream, UnixStream) {
+    pub fn open(&self) -> (UnixStream, UnixStream) {
         let (ours, relayed) = UnixStream::pair().unwrap();
         self.relay.connect(Service::Nbd, relayed).unwrap();
         (ours, self.server.accept().unwrap().0)

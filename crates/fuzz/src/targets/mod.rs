@@ -19,6 +19,7 @@ mod pages;
 mod proxy;
 mod stage;
 mod tls;
+mod write_back;
 
 /// Every target.
 pub const TARGETS: &[Target] = targets![
@@ -34,5 +35,6 @@ pub const TARGETS: &[Target] = targets![
     pages,
     proxy,
     stage,
-    tls
+    tls,
+    write_back
 ];

@@ -66,25 +66,13 @@ impl BlockFlow {
 
     /// Also gives the features agreed.
     pub fn dial(&self, session: u64, lane: Lane) -> Result<(Connection, BTreeSet<String>), Error> {
-        let Route { host, address, ticket, .. } = &self.route;
-        let (identity, format) = (self.host.settings.identity.as_ref(), &self.host.format);
-        let hello = Hello {
-            format: format.clone(),
-            ticket: ticket.secret.clone(),
-            pages: 0,
+        let (connection, features) = dial(&self.host, &self.route, |hello| Hello {
             session,
             lane,
             delta_key: Some(self.key),
             regions: self.regions.clone(),
-        };
-        let (address, label) = ((*address, ticket.port), Label { migration: ticket.id, epoch: 0 });
-        let (mut connection, reply) =
-            Connection::dial(address.into(), host, identity, label, &hello, false)?;
-        identity.inspect(|identity| connection.close_if_revoked(identity, || false));
-        let features = format.agree(&reply?)?;
-        if features.contains(TLS_INTEGRITY) {
-            connection.rely_on_tls();
-        }
+            ..hello
+        })?;
         Ok((connection.non_blocking(), features))
     }
 
@@ -124,4 +112,31 @@ impl BlockFlow {
             progress.matched_bytes += u64::from(matched) * BLOCK_BYTES;
         }
     }
+}
+
+/// Connects to what a route's ticket names, with the greeting that `complete` gives.
+pub fn dial(
+    host: &Host,
+    Route { host: name, address, ticket, .. }: &Route,
+    complete: impl FnOnce(Hello) -> Hello,
+) -> Result<(Connection, BTreeSet<String>), Error> {
+    let identity = host.settings.identity.as_ref();
+    let hello = complete(Hello {
+        format: host.format.clone(),
+        ticket: ticket.secret.clone(),
+        pages: 0,
+        session: 0,
+        lane: Lane::Control,
+        delta_key: None,
+        regions: Vec::new(),
+    });
+    let (address, label) = ((*address, ticket.port), Label { migration: ticket.id, epoch: 0 });
+    let (mut connection, reply) =
+        Connection::dial(address.into(), name, identity, label, &hello, false)?;
+    identity.inspect(|identity| connection.close_if_revoked(identity, || false));
+    let features = host.format.agree(&reply?)?;
+    if features.contains(TLS_INTEGRITY) {
+        connection.rely_on_tls();
+    }
+    Ok((connection, features))
 }

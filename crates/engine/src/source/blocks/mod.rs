@@ -11,11 +11,12 @@ mod session;
 mod worker;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_protocol::blocks::BLOCK_BYTES;
 use decant_protocol::blocks::backlog::{self, Piece, Work};
 use decant_protocol::cast::narrow;
+use decant_protocol::frame::Kind;
 use decant_vmm::blocks::{DiskReader, Extent, FlowError, Manner, Outflow, Progress, Route};
 use parking_lot::Mutex;
 
@@ -23,6 +24,7 @@ use self::flow::BlockFlow;
 use self::session::{Ended, Timers};
 use super::dialer::Dialer;
 use crate::host::Host;
+use crate::net::SMALL_FRAME_BYTES;
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -121,4 +123,26 @@ impl Outflow for Outgoing {
     fn cancel(&self) {
         self.flow.cancel();
     }
+}
+
+/// See [`BlockFlows::ask`](decant_vmm::blocks::BlockFlows::ask).
+pub fn ask(
+    host: &Host,
+    route: &Route,
+    question: &[u8],
+    timeout: Duration,
+) -> Result<Vec<u8>, FlowError> {
+    if question.len() > SMALL_FRAME_BYTES {
+        return Err(FlowError::Host(format!("a question has at most {SMALL_FRAME_BYTES} bytes")));
+    }
+    let ask = || {
+        let deadline = Instant::now() + timeout;
+        let mut connection = flow::dial(host, route, |hello| hello)?.0.with_deadline(deadline);
+        connection.sender.send(Kind::Message, question.into())?;
+        Ok(connection.receiver.frame(&[Kind::Message])?.1.into())
+    };
+    ask().map_err(|ended| match ended {
+        Ended::Broken(why) => FlowError::Connection(why),
+        Ended::ForGood(error) => error,
+    })
 }
