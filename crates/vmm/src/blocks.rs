@@ -75,7 +75,7 @@ pub struct Route {
     pub streams: u8,
     /// A limit on the bytes a second.
     pub bandwidth: Option<u64>,
-    /// Whether it is a copy ahead, which gets only what moves leave of both hosts' links.
+    /// Whether it is a copy ahead, which gets only what moves leave of both hosts' links, and of the cores.
     pub is_background: bool,
 }
 

@@ -104,7 +104,11 @@ impl WorkerPool {
     }
 
     pub fn seat(self: &Arc<Self>) -> Seat {
-        Seat { pool: self.clone(), id: self.state.lock().roster.open() }
+        self.seat_of(Rank::Copying)
+    }
+
+    pub fn seat_of(self: &Arc<Self>, rank: Rank) -> Seat {
+        Seat { pool: self.clone(), id: self.state.lock().roster.open(rank) }
     }
 
     /// Holds back the moves whose guests run, for `time` at most.

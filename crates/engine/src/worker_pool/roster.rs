@@ -49,6 +49,8 @@ pub enum Rank {
     Converging,
     #[default]
     Copying,
+    /// It is no move, but a copy of disks ahead of one.
+    Ahead,
 }
 
 /// Counts a seat's wake-ups. A worker that found nothing looks again if there has been one meanwhile.
@@ -93,9 +95,9 @@ impl Roster {
         Self { seats, last_seat, cores, free_cores: cores as f64, claims }
     }
 
-    pub fn open(&mut self) -> SeatId {
+    pub fn open(&mut self, rank: Rank) -> SeatId {
         self.last_seat.0 += 1;
-        self.seats.insert(self.last_seat, Seat::default());
+        self.seats.insert(self.last_seat, Seat { rank, ..Seat::default() });
         self.last_seat
     }
 
@@ -243,8 +245,7 @@ mod tests {
     fn hungry<const N: usize>(cores: usize, ranks: [Rank; N]) -> (Roster, [SeatId; N]) {
         let mut roster = Roster::new(cores);
         let seats = ranks.map(|rank| {
-            let id = roster.open();
-            roster.promote(id, rank);
+            let id = roster.open(rank);
             roster.wake(id, 16);
             id
         });
@@ -265,6 +266,7 @@ mod tests {
         let of = |cores, ranks| shares(&mut hungry(cores, ranks).0, Instant::now());
         assert_eq!(of(8, [Copying, Copying, Copying]), [6, 1, 1]);
         assert_eq!(of(8, [Copying, Converging, Converging]), [1, 6, 1]);
+        assert_eq!(of(8, [Ahead, Copying, Copying]), [1, 6, 1]);
         assert_eq!(of(2, [Copying, Copying, Copying]), [1, 1, 1]);
         assert_eq!(of(8, [Copying, Copying, Paused]), [1, 1, 16]);
     }
@@ -321,7 +323,7 @@ mod tests {
     fn a_worker_that_finds_nothing_sleeps_unless_it_was_woken_meanwhile() {
         for is_woken in [false, true] {
             let mut roster = Roster::new(8);
-            let id = roster.open();
+            let id = roster.open(Rank::Copying);
             roster.wake(id, 1);
             let epoch = roster.begin_task(id);
             if is_woken {

@@ -406,6 +406,41 @@ fn a_wrong_ticket_host_size_or_extent_is_refused_before_any_write() {
 }
 
 #[test]
+fn a_copy_ahead_is_told_of_moves_to_its_destination_and_goes_on_after_them() {
+    let copying = Copying::onto_zeros(noise(1, 16 * MIB));
+    let (saw_moves, others) = (Flag::default(), Disk::of(noise(2, MIB)));
+    let (saw, has_read) = (saw_moves.clone(), copying.disks[0].clone());
+    let back = move |frame: &mut Frame| {
+        let answer = (!frame.is_greeting()).then(|| message::decode(&frame.body).unwrap());
+        if matches!(answer, Some(ToReader::Pong(pong)) if pong.has_moves) {
+            saw.raise();
+        }
+        Fate::Pass
+    };
+    let tap = wiretap::start(loopback(copying.pair.destination.port()), pass, back);
+    let ahead = copying.open_with(|it| (it.is_background, it.ticket.port) = (true, tap.port()));
+    ahead.pass(&copying.all(), Manner::OntoZeros).unwrap();
+    assert!(!saw_moves.is_raised(), "it takes its own frames for a move's");
+
+    let told = saw_moves.clone();
+    has_read.before(move |_| {
+        told.wait("the destination tells of a move");
+        Ok(())
+    });
+    let another_host = Pair::engine_on(copying.pair.old.path.with_file_name("c"));
+    let intake = copying.pair.destination.expect("c", vec![Disk::of(vec![0; MIB])]).unwrap();
+    let moving = BlockFlows::open(&another_host, route(intake.ticket()), vec![others]).unwrap();
+    thread::scope(|scope| {
+        let sent = scope.spawn(|| ahead.pass(&copying.all(), Manner::Overwrite));
+        while !saw_moves.is_raised() {
+            moving.pass(&[data(0, 0..MIB as u64)], Manner::Overwrite).unwrap();
+        }
+        sent.join().unwrap().unwrap();
+    });
+    copying.assert_durable();
+}
+
+#[test]
 fn a_question_is_answered_only_for_its_host_and_secret_and_until_the_handler_is_dropped() {
     let pair = Hosts::new().pair(Postcopy::Auto, None);
     let echo: Handler = Arc::new(|question| question.iter().rev().copied().collect());

@@ -113,6 +113,8 @@ pub struct Move {
     pub vcpus: usize,
     /// It is someone else's TCP, which no scheduler or destination knows of.
     pub is_foreign: bool,
+    /// It is a copy ahead.
+    pub is_background: bool,
 }
 
 impl Move {
@@ -133,6 +135,7 @@ impl Move {
             forbids_postcopy: false,
             vcpus: 0,
             is_foreign: false,
+            is_background: false,
         }
     }
 
@@ -308,6 +311,9 @@ impl World<'_> {
         }
         let (to, cap) = ([192, 0, 2, plan.to as u8], plan.cap.map(|it| (it * GBIT) as u64));
         let id = *run.flow.get_or_insert_with(|| scheduler.open(to.into(), cap, now));
+        if plan.is_background {
+            scheduler.set_background(id);
+        }
         self.transmit(Some(id), plan, run);
         self.ping(id, plan, run);
         self.answer_faults(id, plan, run);

@@ -284,3 +284,32 @@ fn other_moves_go_on_through_a_long_pause_and_make_no_queue() {
         assert_above(other.gbit(1.03..1.05), 0.85 * gbit.min(25.0));
     }
 }
+
+#[test]
+fn a_copy_ahead_has_the_link_only_while_no_younger_move_wants_it_on_any_path() {
+    for (cap, to) in [(None, 1), (None, 2), (Some(5.0), 2)] {
+        let ahead = Move { is_background: true, cap, ..Move::to(1) };
+        let moves = vec![ahead, Move { life: 0.5..1.0, ..Move::to(to) }];
+        let [ahead, real] = run(&fleet(&[25.0, 40.0, 40.0], 1.5, moves));
+        assert_above(real.gbit(0.55..1.0), 0.97 * 25.0);
+        for during in [0.2..0.5, 1.1..1.5] {
+            assert_above(ahead.gbit(during), 0.95 * cap.unwrap_or(25.0));
+        }
+    }
+}
+
+#[test]
+fn a_moves_disks_have_its_place_in_the_queue_and_it_knows_when_they_are_held() {
+    let (now, to) = (Instant::now(), [192, 0, 2, 1].into());
+    let mut scheduler = Scheduler::new(None, now);
+    let [older, younger, youngers_disks, olders_disks] =
+        [(); 4].map(|()| scheduler.open(to, None, now));
+    scheduler.stand_with(youngers_disks, younger);
+    scheduler.stand_with(olders_disks, older);
+    let now = now + Duration::from_secs(1);
+    scheduler.set_sockets_full(youngers_disks, true, now);
+    assert!(scheduler.on_ready(olders_disks, 1, now));
+    scheduler.set_sockets_full(olders_disks, true, now);
+    assert!(!scheduler.on_ready(youngers_disks, 1, now));
+    assert_eq!([older, younger].map(|id| scheduler.is_held(id, now)), [false, true]);
+}

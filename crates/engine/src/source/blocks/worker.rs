@@ -23,7 +23,7 @@ use crate::source::codec_choice::MAX_FRAME_BYTES;
 use crate::source::compression::Compression;
 use crate::source::connections::{Backpressure, MAX_LEASES};
 use crate::source::worker::MAX_WAITING_FRAMES;
-use crate::worker_pool::{Core, Job, Seat};
+use crate::worker_pool::{Core, Job, Rank, Seat};
 
 /// Shorter reads and writes would cost a disk more than they save other moves in latency.
 const MIN_FRAME_BYTES: usize = 64 << 10;
@@ -99,7 +99,11 @@ impl Workers {
         let state =
             State { backlog, streams, is_stopped: false, is_yielding: false, read_error: None };
         Self {
-            seat: flow.host.workers.seat(),
+            seat: flow.host.workers.seat_of(if flow.route.is_background {
+                Rank::Ahead
+            } else {
+                Rank::Copying
+            }),
             flow,
             poller,
             senders,
@@ -163,7 +167,8 @@ impl Workers {
         Buffers { builder, compressor }: &mut Buffers,
     ) -> io::Result<()> {
         let (flow, sender, frame_bytes) = (&self.flow, &self.senders[stream], self.frame_bytes());
-        let matched = self.read(task, builder)?;
+        // A slow disk must not keep cores from the moves.
+        let matched = core.idle(|| self.read(task, builder))?;
         if builder.is_empty() {
             self.on_encoded(task, 0);
             let mut state = self.state.lock();
