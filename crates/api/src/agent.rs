@@ -408,6 +408,10 @@ pub struct Offer {
     /// Set if QEMU's own stream is to carry the domain, which then needs no regions and no blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<crate::stream::Stream>,
+    /// Where each copied qcow2 disk has data, by its name in the guest, so that its copy can be laid out.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, Vec<Vec<u64>>>)]
+    pub outlines: BTreeMap<String, crate::disks::Outline>,
 }
 
 impl Offer {

@@ -138,8 +138,14 @@ pub enum Expected {
         /// list no backing file for it.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         meets_own_definition: bool,
+        /// Whether the source can seed the copy by the engine's streams, and so make use of an older one.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        can_seed: bool,
     },
 }
+
+/// Where a disk has data: the start and the end of each range, in order. It is only a hint.
+pub type Outline = Vec<[u64; 2]>;
 
 /// An RBD image, an iSCSI LUN or an NBD export, as the source's QEMU has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

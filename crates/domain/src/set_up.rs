@@ -24,6 +24,7 @@ use crate::offer::HANGS;
 use crate::plan::examination::{Examined, Examiner};
 use crate::plan::{Definition, Purpose, Wishes};
 use crate::storage::error::DiskError;
+use crate::storage::seed::layout::outlines;
 use crate::{LIBRARIES, Libvirt, check_no_mapped_file, find_qemu, read_status, veto};
 
 const ACTION: &str = "begin its migration";
@@ -202,6 +203,10 @@ impl<'a> Request<'a> {
             regions,
             small_blocks: layout.as_ref().map(|layout| layout.sizes.clone()).unwrap_or_default(),
             stream,
+            outlines: match purpose {
+                Purpose::Move => outlines(connection, &mirrored).map_err(failed)?,
+                Purpose::DryRun => Default::default(),
+            },
         };
         let offer = self.as_ordered(Offer { xml: sent, ..own.clone() }).map_err(failed)?;
         let description = Description { offer, images, marks };

@@ -15,6 +15,7 @@ use crate::carrier::{abilities, nesting};
 use crate::inventory::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
 use crate::storage::files::owners::{KeptOwners, OwnersBeforePrepare};
+use crate::storage::seed::source::sweep_if_orphaned;
 use crate::traits::{Demands, FactFinder, HostFacts};
 use crate::veto::Vetoed;
 use crate::workarounds::{definition_probe, interrupts, stuck_prepare};
@@ -256,6 +257,12 @@ impl Survey {
             && let Err(error) = self.recorder.look_at(&mut self.connection, domain)
         {
             tracing::debug!(vm = domain.name, error, "cannot note which files are its images");
+        }
+        if !matches!(activity, Activity::Starting | Activity::Incoming)
+            && let Ok(Some(qemu)) = find_qemu(domain)
+            && let Err(error) = sweep_if_orphaned(&mut self.connection, (domain, &qemu))
+        {
+            tracing::warn!(vm = domain.name, %error, "cannot clear up after a seeding yet");
         }
         let facts = DomainXml::parse(&xml).and_then(|it| {
             Ok((it.memory_mib()?, it.cloud(), Demands::of(&it), it.lacks_free_page_reporting()))

@@ -42,6 +42,22 @@ pub enum Sabotage {
     TagFromLivePage,
     /// The copies of a domain's local disks end as soon as they have caught up, ten seconds before the pause.
     MirrorEndsEarly,
+    /// A seeding adds its first bitmap only after its first pass.
+    SeedBitmapLate,
+    /// A seeding drops each bitmap a second before the next one, or the mirror, starts.
+    SeedBitmapGap,
+    /// A seeding reads a bitmap's blocks before the next bitmap, or the mirror, starts.
+    SeedReadBeforeFreeze,
+    /// The mirror runs beside a seeding's last pass.
+    MirrorNotHeld,
+    /// A seeding reads a qcow2 image by tables that QEMU has not written out.
+    SeedTablesUnflushed,
+    /// A seeding reads through the page cache.
+    SeedReadsCache,
+    /// What the guest wrote between a seeding's passes and the mirror's start is not sent.
+    SeedLastPassSkipped,
+    /// A seeding writes into a qcow2 copy's file while the mirror may free its clusters.
+    SeedWritesUnderMirror,
     /// Without `PAGEMAP_SCAN`: a whole range is protected after its scan, and not only what that found.
     ProtectedBeyondScan,
     /// Without `WP_ASYNC`: a page is protected again after its first write by vhost's worker.

@@ -210,6 +210,7 @@ impl Agent {
             }
         };
         self.receive_domain(attempt, placer, size_mib, |file| {
+            let disks = (disks, &*self.engine as _);
             let arrival =
                 Arrival::prepare(libvirt, (attempt, source), (&domain, offer), disks, file);
             // An earlier try under this ID may be listed as one whose guest never ran.

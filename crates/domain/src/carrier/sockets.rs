@@ -69,12 +69,7 @@ impl Sockets {
     /// On a destination: connects to the QEMU `pid`.
     pub fn connect(&self, service: Service, pid: i32) -> io::Result<UnixStream> {
         let missing = || io::Error::other(format!("this move has no socket for {service:?}"));
-        let socket = Socket::connect(self.0.get(&service).ok_or_else(missing)?)?;
-        // Every domain's QEMU has the same user, and could have replaced the socket.
-        match socket.peer()? == pid {
-            true => Ok(socket.into()),
-            false => Err(io::Error::other("another process listens on its socket")),
-        }
+        connect_to(self.0.get(&service).ok_or_else(missing)?, pid)
     }
 
     /// What tells Prepare or Perform of these sockets.
@@ -90,6 +85,16 @@ impl Sockets {
 impl Drop for Sockets {
     fn drop(&mut self) {
         self.0.values().for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+/// Connects to the socket at which the QEMU `pid` listens.
+pub fn connect_to(path: &Path, pid: i32) -> io::Result<UnixStream> {
+    let socket = Socket::connect(path)?;
+    // Every domain's QEMU has the same user, and could have replaced the socket.
+    match socket.peer()? == pid {
+        true => Ok(socket.into()),
+        false => Err(io::Error::other("another process listens on its socket")),
     }
 }
 

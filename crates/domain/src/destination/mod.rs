@@ -44,6 +44,7 @@ use crate::storage::arriving::ArrivingDisks;
 use crate::storage::network::destination::while_probing;
 use crate::storage::network::samples::samples_in;
 use crate::storage::proven_files::ProvenFiles;
+use crate::storage::seed::destination::Seedbed;
 use crate::workarounds::taps;
 use crate::{End, Libvirt, Mover, suspension};
 
@@ -82,6 +83,8 @@ type Helpers = (Option<Storage>, Option<Connection>);
 
 /// A QEMU between Prepare and Finish.
 struct Waiting {
+    /// Takes the blocks that seed its disks' copies, until its devices' state comes.
+    seedbed: Option<Seedbed>,
     /// The connection that made the Prepare call.
     job: Connection,
     carrier: Carrier,
@@ -194,7 +197,9 @@ impl Vmm for Arrival {
         const ACTION: &str = "take a stream";
         let (waiting, pid) = (self.waiting.lock(), self.copy.process()?.pid());
         let waiting = waiting.as_ref().ok_or_else(|| Error::failed(ACTION, "it waits for none"))?;
-        waiting.sockets.connect(service, pid).map_err(|error| self.copy.blame(ACTION, error))
+        let left = waiting.seedbed.iter().try_for_each(Seedbed::leave_to_qemu);
+        let stream = left.and_then(|()| waiting.sockets.connect(service, pid));
+        stream.map_err(|error| self.copy.blame(ACTION, error))
     }
 
     fn pause(&self) -> Result<(), Error> {
@@ -221,6 +226,8 @@ impl Vmm for Arrival {
             self.copy.change(|record| Record { proven, ..record })?;
         }
         let mut waiting = self.waiting.lock();
+        // From here on no block may land, whatever the source sends.
+        waiting.iter_mut().for_each(|waiting| waiting.seedbed = None);
         let load = || {
             // Or the guest would stay paused until after the commit, and only then find out.
             let waiting = waiting.as_mut().filter(|it| !it.job.is_closed());

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use decant_api::agent::{Attempt, Offer};
 use decant_api::prepare_timeout;
 use decant_libvirt::{Begun, Connection, Domain, DomainXml, XmlView, flags};
+use decant_vmm::blocks::BlockFlows;
 use decant_vmm::{Error, Invitation, Process, Region, Service};
 
 use super::admission::{Admitted, admit, cannot_carry, failed};
@@ -55,7 +56,7 @@ impl Arrival {
         libvirt: &Libvirt,
         (attempt, address): (&Attempt, Option<IpAddr>),
         (domain, offer): (&Domain, &Offer),
-        mut disks: ArrivingDisks,
+        (mut disks, flows): (ArrivingDisks, &dyn BlockFlows),
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let memory_mib = attempt.vm.memory_mib;
@@ -82,8 +83,9 @@ impl Arrival {
         }
         OwnersBeforePrepare::note(&mut job, domain, &xml).map_err(failed)?;
         let timeout = prepare_timeout(memory_mib);
+        let mut exported = None;
         let sockets;
-        let (invitation, is_sealed) = match &offer.stream {
+        let (mut invitation, is_sealed) = match &offer.stream {
             Some(stream) => {
                 let confinement = Confinement::of_host(&mut job).map_err(failed)?;
                 sockets =
@@ -102,14 +104,16 @@ impl Arrival {
                 let _ram_files =
                     RamFiles::request(libvirt, domain, confinement).map_err(cannot_carry)?;
                 confinement.make_room_for(&socket).map_err(cannot_carry)?;
-                let copied = disks.exports(&mut job, &xml).map_err(failed)?;
+                let copied = disks.exports(&mut job, &xml, &offer.outlines).map_err(failed)?;
                 let services = if copied.is_empty() { &[][..] } else { &[Service::Nbd] };
                 sockets = Sockets::choose(services, domain, confinement).map_err(failed)?;
-                seal::apply(libvirt, &offer.cookie, |cookie| {
+                let prepared = seal::apply(libvirt, &offer.cookie, |cookie| {
                     let begun = (domain, &Begun { xml: offer.xml.clone(), cookie });
                     exports::prepare(&mut job, begun, (&socket, &sockets), &copied, timeout)
-                })
-                .map_err(cannot_carry)?
+                });
+                let is_sealed;
+                (exported, is_sealed) = prepared.map_err(cannot_carry)?;
+                (None, is_sealed)
             }
         };
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
@@ -123,7 +127,12 @@ impl Arrival {
         // Before the copies get other names.
         let disk_owners = DiskOwner::of_all(job, &xml).map_err(failed)?;
         let proven = disks.after_prepare(job, process.pid());
-        prepared.proven = Some(proven.map_err(failed)?);
+        let proven = prepared.proven.insert(proven.map_err(failed)?);
+        let mut seedbed = None;
+        if let Some(exported) = exported {
+            let invited = exported.invite((flows, &attempt.source), (&process, &sockets), proven);
+            (invitation, seedbed) = invited.map(|(to, bed)| (Some(to), bed)).map_err(failed)?;
+        }
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;
         let taps =
             DomainXml::parse(&live).map_err(failed)?.raised_taps().map(String::from).collect();
@@ -174,7 +183,7 @@ impl Arrival {
         OwnersBeforePrepare::forget(domain);
         *this.disks.lock() = Some(disks);
         *this.waiting.lock() =
-            prepared.job.take().map(|job| Waiting { job, carrier, sockets, taps });
+            prepared.job.take().map(|job| Waiting { seedbed, job, carrier, sockets, taps });
         Ok(this)
     }
 }

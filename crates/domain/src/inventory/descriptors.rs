@@ -28,7 +28,7 @@ const PRIVATE_DIRECTORY: &str = "/var/lib/libvirt/qemu/domain-";
 const DELETED: &str = " (deleted)";
 
 /// Tells a file or block device from every other of this host, until it reboots.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileId {
     device: u64,
     /// 0 for a block device.

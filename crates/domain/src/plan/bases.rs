@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use decant_api::MigrationEngine;
 use decant_api::disks::{Base, Expected, Image};
+use decant_libvirt::Domain;
 use decant_libvirt::disks::Source;
-use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::disks::{Marks, hash_ahead, is_within};
 use decant_vmm::storage::Storage;
 
@@ -16,7 +16,7 @@ use crate::Libvirt;
 use crate::plan::Handling;
 use crate::storage::error::DiskError;
 use crate::storage::marking::Marked;
-use crate::storage::mirror::{can_copy_top_only, chain_of};
+use crate::storage::mirror::chain_of;
 
 impl Libvirt {
     /// On a source: begins to hash the files that a domain's move would compare, and lists those that it
@@ -51,13 +51,7 @@ impl Libvirt {
     }
 
     /// Adds to each copied overlay the proof of its backing files, where they can all be proven.
-    pub(crate) fn offer_bases(
-        &self,
-        libvirt: &mut Connection,
-        domain: &Domain,
-        marks: &Marks,
-        marked: &mut [Marked],
-    ) -> Result<(), Error> {
+    pub(crate) fn offer_bases(&self, marks: &Marks, marked: &mut [Marked]) {
         let mut known = Vec::from_iter(marked.iter().map(|it| it.image.clone()));
         known.retain(|it| !it.only_defined);
         let mut prove = |source: &Source| {
@@ -72,14 +66,12 @@ impl Libvirt {
             if let Handling::Copied { disk, .. } = handling
                 && let Expected::Vacant { base, .. } = &mut image.expected
                 && let Some((_, format)) = chain_of(disk).and_then(|it| it.into_iter().next())
-                && can_copy_top_only(libvirt, domain)?
                 && let Ok(top_bytes) = path.metadata().map(|it| it.blocks() * 512)
                 && let Some(images) = disk.below.iter().map(&mut prove).collect()
             {
                 *base = Some(Base { images, format, top_bytes });
             }
         }
-        Ok(())
     }
 
     fn mark_base(&self, marks: &Marks, path: &Path) -> Option<Expected> {

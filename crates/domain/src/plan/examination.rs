@@ -74,7 +74,7 @@ impl Libvirt {
         }
         check_fit_to_leave(marks.pid(), purpose).map_err(text)?;
         if plan.chooser == Chooser::Decant && carrier == MigrationEngine::Decant {
-            self.offer_bases(libvirt, domain, &marks, &mut marked).map_err(text)?;
+            self.offer_bases(&marks, &mut marked);
         }
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         list_bitmaps(libvirt, domain, &mut marked, purpose).map_err(text)?;

@@ -192,7 +192,7 @@ impl Opening<'_> {
         let watched = Disk::all_in(&offer.xml)?;
         this.sampler = Sampler::start(libvirt, job, domain, is_copied).map_err(failed)?;
         this.servers = ServerWatch::new(libvirt, &watched, self.qemu.pid());
-        this.mirror = Mirror::new(mirrored);
+        this.mirror = Mirror::new(mirrored, offer.outlines.clone());
         this.sending = offer.stream.clone().map(|options| Sending {
             options,
             flash: xml.writable_flash(),

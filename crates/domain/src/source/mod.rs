@@ -118,7 +118,7 @@ impl Departure {
             monitor: None.into(),
             saver: None.into(),
             sending: None,
-            mirror: Mirror::new(Vec::new()),
+            mirror: Mirror::new(Vec::new(), Default::default()),
             relay: OnceLock::new(),
             disks: Disks::Drain,
             why_no_postcopy: None,
@@ -214,8 +214,8 @@ impl Departure {
         Ok(reply)
     }
 
-    fn relay(&self) -> Result<&dyn Relay, Error> {
-        let relay = self.relay.get().map(Arc::as_ref);
+    fn relay(&self) -> Result<&Arc<dyn Relay>, Error> {
+        let relay = self.relay.get();
         relay.ok_or_else(|| Error::failed("reach its destination", "its move has not started"))
     }
 

@@ -70,7 +70,7 @@ impl Stream {
         let failed = |why: &dyn ToString| copy.blame(ACTION, why.to_string());
         let confinement = Confinement::of_host(job).map_err(|why| failed(&why))?;
         let services = qemu::services(&sending.options);
-        let sockets = Sockets::listen(services, (process, confinement), departure.relay()?);
+        let sockets = Sockets::listen(services, (process, confinement), &**departure.relay()?);
         let sockets = sockets.map_err(|why| failed(&why))?;
         let mut sent = job.disks(domain, false).map_err(|why| failed(&why))?;
         sent.retain(|disk| qemu::copies(&sending.options, disk));

@@ -1,11 +1,11 @@
 //! A domain's disks on its destination, from their proof until the move has ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use decant_api::disks::{Base, Expected, Image, ServedImage, Volume};
+use decant_api::disks::{Base, Expected, Image, Outline, ServedImage, Volume};
 use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, DomainXml, XmlView};
 use decant_vmm::Process;
@@ -30,6 +30,7 @@ use crate::plan::{Chooser, Purpose};
 use crate::storage::copies::copy_targets::{Place, Target, Wanted, pin};
 use crate::storage::copies::space::{Booking, Copy};
 use crate::storage::files::own_files::{OwnFiles, partial_name};
+use crate::storage::seed::layout;
 
 /// What a destination has proven and claimed for one move. Keep it until that has ended: dropping it
 /// frees the booked space, and removes the files that were made for copies which never began.
@@ -283,28 +284,35 @@ impl Libvirt {
 }
 
 impl ArrivingDisks {
-    /// The disks of the XML that the engine's mirror is to fill. It fails unless each place has one.
+    /// The disks of the XML that the engine is to fill, whose places it lays out by their `outlines`. It
+    /// fails unless each place has one.
     pub(crate) fn exports(
-        &self,
+        &mut self,
         libvirt: &mut Connection,
         xml: &DomainXml<'_>,
+        outlines: &BTreeMap<String, Outline>,
     ) -> Result<Vec<Export>, DiskError> {
         let disks = xml.disks();
-        let export = |Target { wanted, is_empty_overlay, .. }: &Target| {
-            let Wanted { path, format, bytes, .. } = wanted;
+        let export = |target: &mut Target| {
+            let Wanted { path, format, bytes, can_seed, .. } = &target.wanted.clone();
             let mut path_of = |disk: &Disk| libvirt.path_of(disk.image.as_ref()?).ok()?;
             let disk =
                 disks.iter().find(|it| it.format == *format && path_of(it).as_ref() == Some(path));
             let disk = disk
                 .ok_or_else(|| format!("its XML has no {format} disk at `{}`", path.display()))?;
+            if let Some(outline) = outlines.get(&disk.target).filter(|_| *can_seed) {
+                target.lay_out(outline).map_err(DiskError::of_target(path))?;
+            }
             Ok(Export {
                 target: disk.target.clone(),
                 bytes: *bytes,
-                is_empty_overlay: *is_empty_overlay,
-                qcow2: (format == "qcow2").then(|| path.clone()),
+                is_empty_overlay: target.is_empty_overlay,
+                path: path.clone(),
+                can_seed: *can_seed,
+                older: None,
             })
         };
-        self.targets.iter().map(export).collect()
+        self.targets.iter_mut().map(export).collect()
     }
 
     /// Sees to the files other than disks that Prepare, or the domain's next start, would write: UEFI
@@ -383,6 +391,7 @@ impl ArrivingDisks {
         (!new.is_empty()).then(|| ledger::append(&self.domain, Entry::Copying(new))).transpose()?;
         for Target { wanted, real, place, found, .. } in &self.targets {
             let Some(found) = found.filter(|it| !it.is_device()) else { continue };
+            layout::begin_use(real);
             let partial = (*place != Place::Given).then(|| partial_name(real));
             self.booking.attach(real, pin(real)?, partial.clone());
             if let Some(partial) = partial {
@@ -574,6 +583,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         original_holds_data,
         is_flat,
         below,
+        can_seed,
         ..
     } = image.expected.clone()
     else {
@@ -589,6 +599,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         is_encrypted,
         original,
         original_holds_data,
+        can_seed,
         is_flat,
         below,
         backing: None,

@@ -84,6 +84,7 @@ impl Libvirt {
                     is_flat: false,
                     below: None,
                     meets_own_definition: false,
+                    can_seed: carrier == MigrationEngine::Decant,
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));

@@ -12,8 +12,10 @@ pub(crate) mod files;
 pub(crate) mod images;
 pub(crate) mod marking;
 pub(crate) mod mirror;
+pub(crate) mod nbd;
 pub(crate) mod network;
 pub(crate) mod proven_files;
+pub(crate) mod seed;
 
 pub(crate) fn text(error: impl ToString) -> String {
     error.to_string()

@@ -350,6 +350,7 @@ fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exi
             is_flat: false,
             below: None,
             meets_own_definition: false,
+            can_seed: false,
         };
         let images = [Image::new((&path).into(), expected)];
         hosts.0.testbed.host("b").enter(|| {

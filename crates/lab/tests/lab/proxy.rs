@@ -458,6 +458,7 @@ fn refuses_a_peer_with_only_a_certificate(rig: &Rig) -> Result<()> {
         paused_regions: None,
         small_blocks,
         stream: None,
+        outlines: Default::default(),
     };
     let identity = testbed.trust.identity(&Principal::Host("a".into()))?;
     let peer = AgentClient::new("b", testbed.host("b").address, identity.as_ref());

@@ -24,6 +24,7 @@ use crate::ledger::{self, Place as Known};
 use crate::storage::files::own_files::OwnFiles;
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img::{self, Alone, Contents, Medium};
+use crate::storage::seed::layout;
 
 /// A disk that a source wants to copy here.
 #[derive(Clone, Debug)]
@@ -41,6 +42,8 @@ pub(crate) struct Wanted {
     pub original: Option<Box<Expected>>,
     /// Whether that is a device which was seen to hold data.
     pub original_holds_data: bool,
+    /// Whether the source can seed the copy.
+    pub can_seed: bool,
     /// Whether it must not lie on a backing file that the caller has chosen.
     pub is_flat: bool,
     /// The only image that its header may name.
@@ -66,7 +69,8 @@ enum Obstacle {
     /// A copy of this domain's disk that a power cut has left, or that its definition here or the proxy's
     /// caller names. It is set aside.
     OldCopy,
-    /// A blank image of another size or version, or whose backing file may not be the one that is wanted. It is removed.
+    /// A blank image of another size or version, or whose backing file may not be the one that is wanted, or
+    /// that was laid out for an earlier move. It is removed.
     UnfitBlank,
 }
 
@@ -152,6 +156,9 @@ impl Target {
         let backing = occupant.backing().filter(|_| keeps_backing);
         if relation == Relation::Unknown {
             check_contents_differ(&wanted, &occupant)?;
+        } else if is_replaceable && layout::is_unused(&real) {
+            let wanted = Wanted { backing, ..wanted };
+            return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::UnfitBlank)));
         } else if !is_replaceable {
             let advice = match is_device && format == "raw" && !wanted.is_encrypted {
                 true => "if nobody needs it, zero it",
@@ -287,6 +294,17 @@ impl Target {
         if let Some(stat) = self.found.filter(|_| self.has_bitmaps) {
             let failed = |error| io::Error::other(format!("its old bitmaps stay: {error}"));
             Alone::new(path, format, stat.is_device()).remove_bitmaps().map_err(failed)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a blank qcow2 file the clusters of the source's `outline`. Call it just before Prepare.
+    pub fn lay_out(&mut self, outline: &[[u64; 2]]) -> io::Result<()> {
+        let is_file = self.found.is_some_and(|found| !found.is_device());
+        let is_blank = is_file && self.blank_at == Some(write_stamp(&self.real)?);
+        if is_blank && self.wanted.format == "qcow2" && self.wanted.can_be_made() {
+            layout::lay_out(&self.real, outline, self.wanted.space)?;
+            self.blank_at = Some(write_stamp(&self.real)?);
         }
         Ok(())
     }

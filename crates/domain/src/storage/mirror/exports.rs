@@ -2,18 +2,23 @@
 //! only the relay reaches, and Finish ends that.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use decant_libvirt::disks::Disk;
 use decant_libvirt::{Begun, Connection, Domain, Error, flags, with_copied_disks};
-use decant_vmm::Invitation;
+use decant_vmm::blocks::BlockFlows;
+use decant_vmm::{Invitation, Process, Service};
 
-use super::{Awaited, AwaitedCopy, chain_of};
+use super::{Awaited, AwaitedCopy, AwaitedSeed, Older, chain_of};
 use crate::carrier::sockets::{self, Sockets};
 use crate::storage::images::qcow2::Header;
+use crate::storage::proven_files::ProvenFiles;
+use crate::storage::seed::destination::{Seedbed, Seeded};
 
 /// A disk that is to be copied here.
+#[derive(Clone)]
 pub(crate) struct Export {
     /// Its name in the guest, such as `vda`.
     pub target: String,
@@ -21,28 +26,35 @@ pub(crate) struct Export {
     pub bytes: u64,
     /// Whether its place is an overlay that has nothing of its own.
     pub is_empty_overlay: bool,
-    /// Its place, if that is qcow2.
-    pub qcow2: Option<PathBuf>,
+    /// Its place.
+    pub path: PathBuf,
+    /// Whether its source can seed it.
+    pub can_seed: bool,
+    /// Set if its place is not blank, and holds an older copy of it.
+    pub older: Option<Older>,
 }
+
+/// The copies that a prepared QEMU awaits, in the order of their targets.
+pub(crate) struct Exported(Vec<(Export, Disk, Option<String>)>);
 
 impl Export {
     /// Call it after Prepare, which may have made the image.
     fn can_hold_bitmaps(&self) -> bool {
         let mut start = [0; 8];
-        let read = |path| File::open(path).and_then(|mut it| it.read_exact(&mut start)).is_ok();
-        self.qcow2.as_ref().is_some_and(read) && Header(&start).is_version_3()
+        let read = File::open(&self.path).and_then(|mut it| it.read_exact(&mut start));
+        read.is_ok() && Header(&start).is_version_3()
     }
 }
 
 /// Calls Prepare for the engine. QEMU will listen for its devices' state at `state`, and for the `disks`
-/// at `sockets`. If there are any, it gives the invitation that tells the source what to copy.
+/// at `sockets`. If there are any, it says how QEMU has opened them.
 pub fn prepare(
     job: &mut Connection,
     (domain, begun): (&Domain, &Begun),
     (state, sockets): (&Path, &Sockets),
     disks: &[Export],
     timeout: Duration,
-) -> Result<Option<Invitation>, Error> {
+) -> Result<Option<Exported>, Error> {
     let uri = sockets::uri(state);
     if disks.is_empty() {
         return job.prepare(begun, &uri, flags::LIVE, timeout).map(|()| None);
@@ -57,19 +69,55 @@ pub fn prepare(
     job.prepare_with(&parameters, &cookie, flags::LIVE | flags::NON_SHARED_DISK, timeout)?;
 
     // The move fails unless every file that QEMU has open is then found to be a proven one.
-    let opened = job.disks(domain, false)?;
-    let mut awaited = Awaited::new();
-    for disk in opened {
+    let mut exported = Vec::new();
+    for disk in job.disks(domain, false)? {
         let Some(export) = disks.iter().find(|it| it.target == disk.target) else { continue };
-        let base = chain_of(&disk).filter(|_| export.is_empty_overlay);
         // libvirt keeps the monitor to itself until Finish, but names each node by its source's number.
         let node = disk
             .numbered
             .first()
-            .filter(|_| export.can_hold_bitmaps())
+            .filter(|_| disk.format == "qcow2" && export.can_hold_bitmaps())
             .map(|(index, _)| format!("libvirt-{index}-format"));
-        awaited.insert(disk.target, AwaitedCopy { base, node });
+        exported.push((export.clone(), disk, node));
     }
-    let cookie = serde_json::to_string(&awaited).expect("its keys and paths are text");
-    Ok(Some(Invitation { cookie }))
+    exported.sort_by_key(|(export, ..)| export.target.clone());
+    Ok(Some(Exported(exported)))
+}
+
+impl Exported {
+    /// Gives the invitation that tells the host `source` what to copy, and where it may seed the copies.
+    /// Call it once QEMU is known to have the `proven` files open.
+    pub fn invite(
+        self,
+        (flows, source): (&dyn BlockFlows, &str),
+        (qemu, sockets): (&Process, &Sockets),
+        proven: &ProvenFiles,
+    ) -> io::Result<(Invitation, Option<Seedbed>)> {
+        let copies = Vec::from_iter(self.0.iter().map(|(export, disk, _)| {
+            let is_plain = !disk.is_encrypted && disk.offset == 0 && !disk.has_data_file;
+            let image = proven.images.iter().find(|image| is_plain && image.path == export.path);
+            let image = image.map(|image| {
+                let copy = proven.copies.iter().find(|copy| copy.id == image.id);
+                (copy.map_or(&*image.path, |copy| &copy.partial), image.id, &*disk.format)
+            });
+            Seeded { alias: &disk.alias, bytes: export.bytes, image }
+        }));
+        let open = || Seedbed::open((flows, source), (qemu, sockets.path(Service::Nbd)), &copies);
+        let seedbed = self.0.iter().all(|(export, ..)| export.can_seed).then(open).transpose()?;
+        let (mut awaited, mut ticket) = (Awaited::new(), seedbed.as_ref().map(Seedbed::ticket));
+        for (Export { target, is_empty_overlay, older, .. }, disk, node) in self.0 {
+            let base = chain_of(&disk).filter(|_| is_empty_overlay && older.is_none());
+            let is_alone = !is_empty_overlay && disk.below.is_empty() && disk.on_network.is_empty();
+            // A blank image that is encrypted reads as noise.
+            let is_zeros =
+                is_alone && !disk.is_encrypted && ["raw", "qcow2"].contains(&&*disk.format);
+            let seed = AwaitedSeed { ticket: ticket.take(), is_zeros, older };
+            awaited.insert(
+                target,
+                AwaitedCopy { base, node, seed: seedbed.is_some().then_some(seed) },
+            );
+        }
+        let cookie = serde_json::to_string(&awaited).expect("its keys and paths are text");
+        Ok((Invitation { cookie }, seedbed))
+    }
 }

@@ -1,17 +1,26 @@
 //! The mirror's jobs and NBD nodes in the source's QEMU. Each disk's have its index in their names.
 
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain, Error};
+use decant_vmm::{Process, Relay, Service};
 use serde_json::{Value, json};
 
 use super::machine::{Command, Job, JobState, next_in_clearing};
+use crate::carrier::confinement::Confinement;
+use crate::carrier::sockets::Sockets;
+
+/// QEMU stands still, and its guest with it, while it connects to an export or drains a job's requests.
+/// No job's report then comes, so only this ends a move whose destination's QEMU does not answer.
+pub const MONITOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A job ends at once when its connection is cut, unless it waits for the source's own storage.
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The unit in which a job tracks and copies a disk, and lends out its buffer.
+/// The unit in which a job tracks and copies a whole disk, and lends out its buffer.
 const CHUNK_BYTES: u64 = 64 << 10;
 
 /// All that a job can have in flight: 16 requests of 1 MiB.
@@ -29,6 +38,8 @@ pub type Version = (u64, u64, u64);
 pub struct Manner {
     pub is_top_only: bool,
     may_punch_holes: bool,
+    /// Set if it copies only later writes: its chunk on a fast link.
+    seeded_chunk_bytes: Option<u64>,
 }
 
 impl Manner {
@@ -43,6 +54,20 @@ impl Manner {
             is_top_only: has_base && !misses_writes,
             // QEMU skips that listing if it may not punch holes, and from 10.1 on if it may.
             may_punch_holes: !misses_writes || version >= (10, 1, 0),
+            seeded_chunk_bytes: None,
+        }
+    }
+
+    /// For a copy that has been seeded.
+    pub fn seeded(chunk_bytes: u64) -> Self {
+        Self { is_top_only: false, may_punch_holes: true, seeded_chunk_bytes: Some(chunk_bytes) }
+    }
+
+    fn sync(self) -> &'static str {
+        match self {
+            Self { seeded_chunk_bytes: Some(_), .. } => "none",
+            Self { is_top_only: true, .. } => "top",
+            Self { .. } => "full",
         }
     }
 }
@@ -51,6 +76,47 @@ impl Manner {
 /// abort at a zero write inside one chunk. See `journal/bug-dk1-zero-write-aborts-qemu.md`.
 pub fn may_block_writes(version: Version) -> bool {
     !matches!(version, (10, 1, ..5) | (10, 2, ..2))
+}
+
+/// What a move needs to start its jobs, and then to watch them.
+pub struct Starter {
+    pub monitor: Connection,
+    pub domain: Domain,
+    pub qemu: Process,
+    pub relay: Arc<dyn Relay>,
+    /// Of each disk.
+    pub aliases: Vec<String>,
+    /// What the link gives the move, in bytes a second, if that is known.
+    pub rate: Option<u64>,
+}
+
+impl Starter {
+    pub fn jobs(&mut self) -> Jobs<'_> {
+        Jobs(&mut self.monitor, &self.domain)
+    }
+
+    pub fn count(&self) -> usize {
+        self.aliases.len()
+    }
+
+    /// Starts a job on each disk's node.
+    pub fn start_jobs(&mut self, sources: &[(String, Manner)]) -> Result<(), String> {
+        let confinement = Confinement::of_host(&mut self.monitor).map_err(|it| it.to_string())?;
+        // The socket goes when this returns, so QEMU cannot reconnect after a cut.
+        let sockets = Sockets::listen(&[Service::Nbd], (&self.qemu, confinement), &*self.relay)
+            .map_err(|error| error.to_string())?;
+        let rate = self.rate.map(|rate| rate / sources.len() as u64);
+        let mut jobs = Jobs(&mut self.monitor, &self.domain);
+        let mut start = || {
+            // The nodes come first, since adding one may wait for the requests of a job.
+            for (index, (alias, (_, manner))) in self.aliases.iter().zip(sources).enumerate() {
+                jobs.add_node((index, alias), *manner, sockets.path(Service::Nbd))?;
+            }
+            let mut all = sources.iter().enumerate();
+            all.try_for_each(|(index, (node, manner))| jobs.start((index, node), *manner, rate))
+        };
+        start().map_err(|error| explain(&error))
+    }
 }
 
 /// A domain's monitor.
@@ -97,13 +163,16 @@ impl Jobs<'_> {
         manner: Manner,
         rate: Option<u64>,
     ) -> Result<(), Error> {
+        let buffer_bytes = buffer_bytes(rate);
+        // With one chunk in flight, small ones would make a long RTT worse.
+        let chunk_bytes = manner.seeded_chunk_bytes.filter(|_| buffer_bytes > CHUNK_BYTES);
         let job = json!({
             "job-id": name(index),
             "device": node,
             "target": name(index),
-            "sync": if manner.is_top_only { "top" } else { "full" },
-            "granularity": CHUNK_BYTES,
-            "buf-size": buffer_bytes(rate),
+            "sync": manner.sync(),
+            "granularity": chunk_bytes.unwrap_or(CHUNK_BYTES),
+            "buf-size": buffer_bytes,
             // Its error must be seen, and libvirt passes on no event of a job that is not its own.
             "auto-dismiss": false,
         });
@@ -131,6 +200,12 @@ impl Jobs<'_> {
             Command::DeleteNode => ("blockdev-del", json!({ "node-name": name })),
         };
         self.qmp(command, arguments).map(drop)
+    }
+
+    /// A job that is held only records the guest's writes.
+    pub fn set_held(&mut self, index: usize, is_held: bool) -> Result<(), Error> {
+        let command = if is_held { "job-pause" } else { "job-resume" };
+        self.qmp(command, json!({ "id": name(index) })).map(drop)
     }
 
     /// Removes whatever there is of the first `count` disks' jobs and nodes.
@@ -171,6 +246,16 @@ pub(crate) fn is_drive_of(drive: &Value, alias: &str) -> bool {
     drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
 }
 
+pub fn explain(error: &Error) -> String {
+    match error {
+        Error::Disconnected(cause) if cause.kind() == io::ErrorKind::TimedOut => format!(
+            "its QEMU did not answer for {MONITOR_TIMEOUT:?}, as when it waits for a copy; check the \
+             destination's QEMU, the link and both hosts' storage"
+        ),
+        _ => error.to_string(),
+    }
+}
+
 fn name(index: usize) -> String {
     format!("decant-mirror-{index}")
 }
@@ -186,7 +271,8 @@ fn read(job: &Value) -> Job {
     } else {
         JobState::Ready
     };
-    Job { state, copied, backlog: length.saturating_sub(copied) }
+    let is_held = job["status"] == "paused" || job["status"] == "standby";
+    Job { state, copied, backlog: length.saturating_sub(copied), is_held }
 }
 
 #[cfg(test)]
@@ -196,7 +282,7 @@ mod tests {
     #[test]
     fn a_qemu_that_can_miss_an_early_write_visits_the_whole_disk() {
         let choose = |version, format| {
-            let Manner { is_top_only, may_punch_holes } = Manner::choose(version, format, true);
+            let Manner { is_top_only, may_punch_holes, .. } = Manner::choose(version, format, true);
             (is_top_only, may_punch_holes)
         };
         for sound in [(7, 2, 22), (10, 0, 9), (10, 1, 5), (10, 2, 2), (11, 1, 2)] {

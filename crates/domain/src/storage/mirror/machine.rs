@@ -28,7 +28,10 @@ const MAX_OUTPACED_WINDOWS: u8 = 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The same before that, when the destination may be zeroing or flushing a whole disk.
-const BULK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+pub const BULK_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A longer gap between two reports means that this host was frozen, which is not the copy's fault.
+pub const MAX_GAP: Duration = Duration::from_secs(1);
 
 /// What QEMU says of one disk's job.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +40,8 @@ pub struct Job {
     /// The bytes that it has dealt with, zeros included.
     pub copied: u64,
     pub backlog: u64,
+    /// Whether it is paused, with no request in flight.
+    pub is_held: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -300,7 +305,8 @@ mod tests {
         can_block: bool,
     ) -> Result<Option<bool>, Failure> {
         let (mut machine, mut is_blocked) = (Machine::default(), false);
-        let mut job = Job { state: JobState::Copying, copied: 0, backlog: 1000 * MIB };
+        let mut job =
+            Job { state: JobState::Copying, copied: 0, backlog: 1000 * MIB, is_held: false };
         for _ in 0..36_000 {
             if !is_blocked {
                 job.backlog = job.backlog.max((job.backlog + writes * MIB).min(500 * MIB));
@@ -350,7 +356,7 @@ mod tests {
     fn a_ready_job_is_out_of_step_once_it_falls_behind_and_an_idle_one_never_stalls() {
         let mut machine = Machine::default();
         let mut report = |backlog, gap| {
-            let job = Job { state: JobState::Ready, copied: MIB, backlog };
+            let job = Job { state: JobState::Ready, copied: MIB, backlog, is_held: false };
             machine.on_jobs(&[Some(job)], gap, THROTTLING).map(|_| machine.is_in_step())
         };
         assert_eq!([report(0, TICK), report(0, BULK_STALL_TIMEOUT)], [Ok(true), Ok(true)]);

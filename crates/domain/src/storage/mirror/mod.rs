@@ -4,7 +4,8 @@
 //! source's QEMU: a mirror job ─ NBD ─> agent ═ relay ═> agent ─> destination's QEMU: libvirt's export
 //! ```
 //!
-//! The jobs start before precopy, and are completed in the pause, before the devices are saved. So no
+//! The copies are first [seeded](super::seed), if the destination takes that. The jobs then copy only later
+//! writes, and otherwise all of each disk. They start before precopy, and are completed in the pause, before the devices are saved. So no
 //! commit can follow a copy that is not whole. libvirt knows nothing of them: whoever lets the guest
 //! stay must clear them.
 
@@ -13,39 +14,36 @@ pub(crate) mod jobs;
 mod machine;
 #[cfg(test)]
 mod model;
+mod seeded;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use decant_api::disks::Outline;
+use decant_libvirt::Connection;
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Domain};
 use decant_sabotage::Sabotage;
-use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay, Service};
+use decant_vmm::blocks::Ticket;
+use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use self::jobs::{Jobs, Manner};
-use self::machine::{Command, Machine};
-use crate::carrier::confinement::Confinement;
-use crate::carrier::sockets::Sockets;
+use self::jobs::{Jobs, MONITOR_TIMEOUT, Manner, Starter, Version, explain};
+use self::machine::{Command, MAX_GAP, Machine};
+use self::seeded::{Outcome, Seeder};
 use crate::copy::DomainCopy;
 use crate::storage::images::bitmaps::{self, Bitmap};
+use crate::storage::seed::error::SeedError;
+use crate::storage::seed::source::{self as seed, Holds, Seeding};
 
 const ACTION: &str = "copy its disks";
 
 /// QEMU's own limit.
 const MAX_NODE_NAME_BYTES: usize = 31;
-
-/// A longer gap between two reports means that this host was frozen, which is not the copy's fault.
-const MAX_GAP: Duration = Duration::from_secs(1);
-
-/// QEMU stands still, and its guest with it, while it connects to an export or drains a job's requests.
-/// No job's report then comes, so only this ends a move whose destination's QEMU does not answer.
-const MONITOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first and the longest interval between two looks at the jobs in the pause.
 const COMPLETION_POLL: (Duration, Duration) =
@@ -61,12 +59,35 @@ struct AwaitedCopy {
     base: Option<Chain>,
     /// Its node in the destination's QEMU, if its format can hold bitmaps.
     node: Option<String>,
+    /// Set for every copy, or for none. A destination of 0.3.0 takes no seed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    seed: Option<AwaitedSeed>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AwaitedSeed {
+    /// Only the first has it. The flow has the disks in the order of their targets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ticket: Option<Ticket>,
+    /// Whether a blank copy in that place reads as zeros.
+    is_zeros: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    older: Option<Older>,
+}
+
+/// An earlier copy of a disk, which the destination has put in the new one's place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Older {
+    /// What the source knows it by, if it may have recorded all that has changed since.
+    pub id: Option<String>,
 }
 
 /// The source's end.
 pub(crate) struct Mirror {
-    /// Empty in the guard and in a later agent, which only clear up.
+    /// In the order of their targets. Empty in the guard and in a later agent, which only clear up.
     disks: Vec<Disk>,
+    /// As they were offered.
+    outlines: BTreeMap<String, Outline>,
     /// Held over each query and its use, so that no report from before the pause is used after it.
     state: Mutex<State>,
     /// The images whose bitmaps go along, each after its copy's node.
@@ -75,6 +96,8 @@ pub(crate) struct Mirror {
 
 enum State {
     Unstarted,
+    /// With a connection that shows whether libvirtd is still there, and QEMU's version.
+    Seeding(Box<(Seeder, Connection, Version)>),
     Running(Box<Running>),
     /// Nothing of it is left in QEMU, and nothing may be added.
     Cleared,
@@ -89,15 +112,16 @@ struct Running {
 }
 
 impl Mirror {
-    pub fn new(disks: Vec<Disk>) -> Self {
-        Self { disks, state: State::Unstarted.into(), images: OnceLock::new() }
+    pub fn new(mut disks: Vec<Disk>, outlines: BTreeMap<String, Outline>) -> Self {
+        disks.sort_by_key(|disk| disk.target.clone());
+        Self { disks, outlines, state: State::Unstarted.into(), images: OnceLock::new() }
     }
 
     /// `rate` is what the link gives the move, in bytes a second, if that is known.
     pub fn start(
         &self,
         copy: &DomainCopy,
-        (relay, rate): (&dyn Relay, Option<u64>),
+        (relay, rate): (&Arc<dyn Relay>, Option<u64>),
         invitation: &Invitation,
     ) -> Result<(), Error> {
         let failed = |error: &dyn ToString| copy.blame(ACTION, error.to_string());
@@ -124,42 +148,87 @@ impl Mirror {
             }
         }
         _ = self.images.set(images);
-        let confinement = Confinement::of_host(&mut monitor).map_err(|it| failed(&it))?;
-        // The socket goes when this returns, so QEMU cannot reconnect after a cut.
-        let sockets = Sockets::listen(&[Service::Nbd], (qemu, confinement), relay)
-            .map_err(|it| failed(&it))?;
-        let socket = sockets.path(Service::Nbd);
-        let mut start = || {
-            let (mut jobs, mut sources) = (Jobs(&mut monitor, &copy.domain), Vec::new());
-            // An earlier move's record may have been lost.
-            jobs.clear(self.disks.len())?;
-            let version = jobs.version()?;
-            // The nodes come first, since adding one may wait for the requests of a job.
-            for (index, disk @ Disk { target, alias, format, .. }) in self.disks.iter().enumerate()
-            {
-                let has_base =
-                    awaited[target].base.is_some() && awaited[target].base == chain_of(disk);
-                let manner = Manner::choose(version, format, has_base);
-                sources.push((jobs.node_of(alias)?, manner));
-                jobs.add_node((index, alias), manner, socket)?;
-            }
-            for (index, (node, manner)) in sources.iter().enumerate() {
-                jobs.start((index, node), *manner, rate.map(|it| it / sources.len() as u64))?;
-            }
-            Ok::<_, decant_libvirt::Error>(version)
+        let mut starter = Starter {
+            monitor,
+            domain: copy.domain.clone(),
+            qemu: qemu.try_clone().map_err(|it| failed(&it))?,
+            relay: relay.clone(),
+            aliases: self.disks.iter().map(|disk| disk.alias.clone()).collect(),
+            rate,
         };
-        let version = start().map_err(|it| failed(&explain(&it)))?;
-        let mut machine = Machine::default();
-        if !jobs::may_block_writes(version) {
-            machine.on_unblockable();
+        // An earlier move's record may have been lost.
+        let mut jobs = starter.jobs();
+        let version = jobs.clear(self.disks.len()).and_then(|()| jobs.version());
+        let version = version.map_err(|it| failed(&explain(&it)))?;
+
+        let ticket = awaited.values().find_map(|copy| copy.seed.as_ref()?.ticket.clone());
+        if let Some(ticket) = ticket
+            && let Some(seeding) = self.begin_seeding(copy).map_err(|it| failed(&it))?
+        {
+            let flow = relay.open_blocks(ticket, seeding.readers()).map_err(|it| failed(&it))?;
+            let holds = self.disks.iter().map(|disk| self.holds(disk, &awaited[&disk.target]));
+            let seeder = Seeder::start(seeding, flow, holds.collect(), starter);
+            let seeder = seeder.map_err(|it| failed(&it))?;
+            *state = State::Seeding((seeder, copy.connect(ACTION)?, version).into());
+            return Ok(());
         }
-        let running = Running { monitor, machine, asked_at: Instant::now() };
-        *state = State::Running(running.into());
+        let source = |disk: &Disk| {
+            // An overlay that awaits a seed may have been laid out.
+            let awaited = &awaited[&disk.target];
+            let has_base = awaited.lies_on_base_of(disk) && awaited.seed.is_none();
+            let node = starter.jobs().node_of(&disk.alias)?;
+            Ok((node, Manner::choose(version, &disk.format, has_base)))
+        };
+        let sources: Result<Vec<_>, _> = self.disks.iter().map(source).collect();
+        starter
+            .start_jobs(&sources.map_err(|it| failed(&explain(&it)))?)
+            .map_err(|it| failed(&it))?;
+        *state = State::Running(Running::new(starter.monitor, version).into());
         Ok(())
     }
 
+    /// `None` if the mirror must copy everything.
+    fn begin_seeding(&self, copy: &DomainCopy) -> Result<Option<Seeding>, SeedError> {
+        let qemu = (&copy.domain, copy.process().map_err(|_| SeedError::Ended)?);
+        seed::end(&copy.libvirt, qemu)?;
+        let seeding = Seeding::new(&copy.libvirt, qemu, &self.disks, true)?;
+        match seeding.start_server() {
+            Err(error @ SeedError::NoServer(_)) => {
+                tracing::info!(%error, "its disks are not seeded, so QEMU copies all of them");
+                Ok(None)
+            }
+            started => started.map(|()| Some(seeding)),
+        }
+    }
+
+    fn holds(&self, disk: &Disk, awaited: &AwaitedCopy) -> Holds {
+        match &awaited.seed {
+            Some(AwaitedSeed { older: Some(_), .. }) => Holds::Similar,
+            Some(AwaitedSeed { is_zeros: true, .. }) => Holds::Zeros,
+            _ if awaited.lies_on_base_of(disk) => {
+                let outline = self.outlines.get(&disk.target).into_iter().flatten();
+                Holds::Base(outline.map(|&[start, end]| start..end).collect())
+            }
+            _ => Holds::Anything,
+        }
+    }
+
     pub fn poll(&self, copy: &DomainCopy, limits: MirrorLimits) -> Result<MirrorFigures, Error> {
-        let State::Running(running) = &mut *self.state.lock() else { return Err(ended()) };
+        let mut state = self.state.lock();
+        if let State::Seeding(seeding) = &mut *state {
+            let (seeder, libvirtd, version) = &mut **seeding;
+            copy.process()?;
+            if libvirtd.is_closed() {
+                return Err(copy.blame(ACTION, "libvirtd has exited"));
+            }
+            match seeder.poll(limits).map_err(|error| copy.blame(ACTION, error))? {
+                Outcome::Seeding(figures) => return Ok(figures),
+                Outcome::Seeded(starter) => {
+                    *state = State::Running(Running::new(starter.monitor, *version).into());
+                }
+            }
+        }
+        let State::Running(running) = &mut *state else { return Err(ended()) };
         running.advance(copy, self.disks.len(), limits)
     }
 
@@ -195,7 +264,7 @@ impl Mirror {
         Ok(all)
     }
 
-    /// Removes the jobs and their nodes, whoever has made them. It may be repeated.
+    /// Removes the jobs, their nodes and what a seeding has added, whoever has made them. It may be repeated.
     /// End the relay first, since a job waits for its requests.
     pub fn clear(&self, copy: &DomainCopy) -> Result<(), Error> {
         let (count, mut state) = (copy.record().mirrored_disks, self.state.lock());
@@ -203,14 +272,30 @@ impl Mirror {
             return Ok(());
         }
         *state = State::Abandoned;
-        copy.process()?;
+        // First, since a seeding would start the jobs.
+        let swept = seed::end(&copy.libvirt, (&copy.domain, copy.process()?));
         let cleared =
             copy.libvirt.connect().and_then(|mut it| Jobs(&mut it, &copy.domain).clear(count));
+        let cleared = cleared.map_err(SeedError::from).and(swept);
         cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame("end its copies", it))
     }
 }
 
+impl AwaitedCopy {
+    fn lies_on_base_of(&self, disk: &Disk) -> bool {
+        self.base.is_some() && self.base == chain_of(disk)
+    }
+}
+
 impl Running {
+    fn new(monitor: Connection, version: Version) -> Self {
+        let mut machine = Machine::default();
+        if !jobs::may_block_writes(version) {
+            machine.on_unblockable();
+        }
+        Self { monitor, machine, asked_at: Instant::now() }
+    }
+
     /// Gives the machine QEMU's report, and carries out its command.
     fn advance(
         &mut self,
@@ -250,14 +335,6 @@ impl Running {
     }
 }
 
-/// Whether the domain's QEMU can be trusted to copy an overlay without its backing files.
-pub(crate) fn can_copy_top_only(
-    monitor: &mut Connection,
-    domain: &Domain,
-) -> Result<bool, decant_libvirt::Error> {
-    Ok(Manner::choose(Jobs(monitor, domain).version()?, "qcow2", true).is_top_only)
-}
-
 /// The path and the format of each of a running disk's backing files, from the top down. `None` unless
 /// it has some, and all are plain files.
 pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
@@ -271,18 +348,6 @@ pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
 
 /// See [`chain_of`].
 pub(crate) type Chain = Vec<(PathBuf, String)>;
-
-fn explain(error: &decant_libvirt::Error) -> String {
-    match error {
-        decant_libvirt::Error::Disconnected(cause) if cause.kind() == io::ErrorKind::TimedOut => {
-            format!(
-                "its QEMU did not answer for {MONITOR_TIMEOUT:?}, as when it waits for a copy; check \
-                 the destination's QEMU, the link and both hosts' storage"
-            )
-        }
-        _ => error.to_string(),
-    }
-}
 
 fn ended() -> Error {
     Error::failed(ACTION, "its move has ended")

@@ -75,7 +75,7 @@ impl Disk {
             QemuJob::Ready | QemuJob::Completing => JobState::Ready,
             QemuJob::Concluded { has_failed } => JobState::Concluded(has_failed.then(String::new)),
         };
-        Some(Job { state, copied: 0, backlog: self.is_dirty.into() })
+        Some(Job { state, copied: 0, backlog: self.is_dirty.into(), is_held: false })
     }
 
     /// QEMU refuses a command that does not fit.

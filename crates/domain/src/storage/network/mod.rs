@@ -17,7 +17,6 @@
 mod contents;
 pub(crate) mod destination;
 mod identity;
-mod nbd;
 pub(crate) mod plan;
 pub(crate) mod samples;
 mod servers;

@@ -8,7 +8,6 @@
 //! move. That proves nothing, but catches most mistakes in the operator's word, and a cache that is stale.
 
 use std::collections::BTreeSet;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,19 +17,18 @@ use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::Process;
-use decant_vmm::socket::Socket;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::destination::ProvenNode;
 use super::identity::{WHOLE_BYTES, is_compared, takes_snapshot, with_bitmaps};
-use super::nbd::Client;
 use super::servers::provable;
 use super::snapshots::{self, Snapshot};
 use crate::Libvirt;
-use crate::carrier::sockets::private_directory;
+use crate::carrier::sockets::{connect_to, private_directory};
 use crate::storage::error::DiskError;
+use crate::storage::nbd::{Client, Context};
 
 /// Has what the guest writes during the move.
 const BITMAP: &str = "decant-written";
@@ -149,8 +147,10 @@ impl Sampler {
                 server.libvirt.qmp(domain, "block-dirty-bitmap-disable", image.bitmap())?;
             }
             let mut client = server.open(image, image.is_written.then_some(BITMAP))?;
-            let dirty = client.dirty_offsets(if image.is_written { WRITTEN_COUNT } else { 0 });
+            let enough = if image.is_written { WRITTEN_COUNT } else { 0 };
+            let dirty = client.extents(Context::Dirty(BITMAP), 0..client.bytes, enough);
             let dirty = dirty.map_err(|error| image.unreadable(error))?;
+            let dirty = Vec::from_iter(dirty.iter().map(|extent| extent.start));
             let snapshot = image.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
             let blocks = match whole(client.bytes).filter(|_| snapshot.is_none()) {
                 _ if !image.is_compared => Vec::new(),
@@ -329,14 +329,11 @@ impl<'a> Server<'a> {
             Err(refusal @ Error::Monitor(_)) => self.export_inactive(export).or(Err(refusal))?,
             added => added.map(drop)?,
         }
-        let socket = Socket::connect(&self.socket)?;
-        // Every domain's QEMU has the same user, and could have replaced the socket.
-        if socket.peer()? != self.qemu.pid() {
-            return Err(image.unreadable("another process listens on its socket"));
-        }
-        let socket = UnixStream::from(socket);
+        let socket =
+            connect_to(&self.socket, self.qemu.pid()).map_err(|error| image.unreadable(error))?;
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
-        Client::open(socket, node, bitmap).map_err(|error| image.unreadable(error))
+        Client::open(socket, node, bitmap.map(Context::Dirty))
+            .map_err(|error| image.unreadable(error))
     }
 
     /// An export forbids resizing, which an active qcow2 node insists on. libvirt's Finish has activated

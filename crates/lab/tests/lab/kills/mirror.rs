@@ -59,7 +59,12 @@ impl Guest {
         };
         let left = ask("query-jobs")? + &ask("query-block-exports")?;
         ensure!(left == "[][]", "a job or an export is left: {left}");
-        ensure!(!ask("query-named-block-nodes")?.contains("\"nbd\""), "a node is left");
+        let nodes = ask("query-named-block-nodes")?;
+        ensure!(!nodes.contains("\"nbd\""), "a node is left");
+        ensure!(!nodes.contains("decant-seed"), "a bitmap is left");
+        let files =
+            rig.script(self.home, &format!("ls /var/lib/libvirt/qemu/domain-*-{}", self.name))?;
+        ensure!(!files.contains("decant-seed"), "a server or its marker is left: {files}");
         Ok(())
     }
 
@@ -296,8 +301,13 @@ fn a_guest_that_outpaces_the_copy_waits_for_it_and_loses_no_write() {
     in_sandbox(|options| {
         let table = Table::for_mirrors(options)?;
         let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
-        let slowed = table.relays[0].hold(After(Qmp("block-job-change")));
+        let seeded = table.relays[0].hold(Before(Qmp("job-resume")));
         let id = rig.send_in_postcopy_at("web", "b", 64 << 10)?;
+        // A mirror that starts with no backlog would be in step at once.
+        let seeded = seeded.recv_timeout(Duration::from_secs(120)).context("it is not seeded")?;
+        (0..20).try_for_each(|_| guest.await_tick(rig))?;
+        let slowed = table.relays[0].hold(After(Qmp("block-job-change")));
+        seeded.send(true)?;
         slowed.recv_timeout(Duration::from_secs(120)).context("it is not slowed")?.send(true)?;
         let ended = rig.await_end(id)?;
         ensure!(ended.phase == Phase::Completed, "{ended:?}");
@@ -334,7 +344,7 @@ fn a_destinations_qemu_that_stands_still_holds_the_guest_only_for_the_mirrors_ti
     in_sandbox(|options| {
         let table = Table::for_mirrors(options)?;
         let (rig, guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
-        table.at(&guest, ("a", Before(Qmp("query-block-jobs"))), |release| {
+        table.at(&guest, ("a", Before(Qmp("blockdev-add"))), |release| {
             let qemu = Pid::from_raw(rig.pid("b", "web")?.try_into()?).context("it has no QEMU")?;
             kill_process(qemu, Signal::STOP)?;
             Ok(release.send(true)?)

@@ -1,0 +1,101 @@
+//! An image's file or device, read and written past the page cache.
+//!
+//! A QEMU with `cache='none'` writes past it too, so what the cache holds may be stale. Where a file system
+//! has no `O_DIRECT`, QEMU cannot have it either.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use decant_sabotage::Sabotage;
+use decant_vmm::blocks::BLOCK_BYTES;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+
+pub(super) const BLOCK: usize = BLOCK_BYTES as usize;
+
+/// How many zeros are written at once, to storage that cannot make them itself.
+const ZEROS_BYTES: usize = 1 << 20;
+
+pub(super) struct DirectFile {
+    direct: File,
+    /// The same file, for a write that is not aligned.
+    pub cached: File,
+}
+
+impl DirectFile {
+    /// Opens `file` again, to be written too if it `is_written`.
+    pub fn new(cached: File, is_written: bool) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(is_written).custom_flags(libc::O_DIRECT);
+        let direct = match options.open(format!("/proc/self/fd/{}", cached.as_raw_fd())) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => cached.try_clone()?,
+            _ if Sabotage::SeedReadsCache.is_on() && !is_written => cached.try_clone()?,
+            direct => direct?,
+        };
+        Ok(Self { direct, cached })
+    }
+
+    /// What lies beyond the file's end reads as zeros, as it does for QEMU.
+    pub fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        if !is_aligned(offset, into) {
+            let head = (offset % BLOCK_BYTES) as usize;
+            return with_aligned((head + into.len()).next_multiple_of(BLOCK), |blocks| {
+                self.read(offset - head as u64, blocks)?;
+                into.copy_from_slice(&blocks[head..][..into.len()]);
+                Ok(())
+            });
+        }
+        let mut done = 0;
+        while done < into.len() && done.is_multiple_of(BLOCK) {
+            match self.direct.read_at(&mut into[done..], offset + done as u64) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Ok(0) => break,
+                read => done += read?,
+            }
+        }
+        if done < into.len() && offset + (done as u64) < self.cached.metadata()?.len() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        into[done..].fill(0);
+        Ok(())
+    }
+
+    pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let file = if is_aligned(offset, data) { &self.direct } else { &self.cached };
+        file.write_all_at(data, offset)
+    }
+
+    pub fn zero(&self, range: Range<u64>) -> io::Result<()> {
+        for manner in [FallocateFlags::PUNCH_HOLE, FallocateFlags::ZERO_RANGE] {
+            let flags = manner | FallocateFlags::KEEP_SIZE;
+            match fallocate(&self.direct, flags, range.start, range.end - range.start) {
+                Err(Errno::OPNOTSUPP | Errno::INVAL) => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+        with_aligned(ZEROS_BYTES, |zeros| {
+            range.clone().step_by(ZEROS_BYTES).try_for_each(|offset| {
+                self.write(offset, &zeros[..(range.end - offset).min(ZEROS_BYTES as u64) as usize])
+            })
+        })
+    }
+
+    pub fn flush(&self) -> io::Result<()> {
+        self.direct.sync_data()
+    }
+}
+
+fn is_aligned(offset: u64, bytes: &[u8]) -> bool {
+    offset.is_multiple_of(BLOCK_BYTES)
+        && (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(BLOCK)
+}
+
+/// Lends that many zeros, at an aligned address.
+fn with_aligned<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = vec![0; bytes + BLOCK];
+    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+    work(&mut buffer[start..][..bytes])
+}

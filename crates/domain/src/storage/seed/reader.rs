@@ -1,0 +1,139 @@
+//! Reads a running guest's disk: straight from its top image's file where that is safe, and otherwise through
+//! its QEMU. QEMU reads what is encrypted, compressed, in a backing image or in a data file.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+
+use decant_vmm::blocks::{BLOCK_BYTES, DiskReader};
+use parking_lot::RwLock;
+
+use super::direct::{BLOCK, DirectFile};
+use super::tables::{Geometry, Place, Run, Tables};
+use crate::storage::nbd::Pool;
+
+/// How many blocks are read both ways before the file is trusted, and how often one that differs is read again.
+const SAMPLES: usize = 16;
+const SAMPLE_TRIES: usize = 4;
+
+/// One of a source's disks.
+pub(super) struct Reader {
+    bytes: u64,
+    pub export: Pool,
+    /// `None` if QEMU reads everything.
+    image: RwLock<Option<Image>>,
+    /// Whether libvirt's job keeps others from making and deleting snapshots, which moves clusters.
+    is_under_job: bool,
+}
+
+struct Image {
+    file: DirectFile,
+    /// `None` for a raw image.
+    tables: Option<Tables>,
+}
+
+impl Reader {
+    /// `image` is the file that QEMU has open for the disk, and its format, unless it is encrypted or a slice.
+    pub fn open(
+        bytes: u64,
+        image: Option<(File, &str)>,
+        export: Pool,
+        is_under_job: bool,
+    ) -> io::Result<Self> {
+        let image = match image {
+            Some((file, "raw")) => {
+                Some(Image { file: DirectFile::new(file, false)?, tables: None })
+            }
+            Some((file, "qcow2")) => Image::qcow2(DirectFile::new(file, false)?)?,
+            _ => None,
+        };
+        Ok(Self { bytes, export, image: image.into(), is_under_job })
+    }
+
+    /// Has QEMU write the image's tables out, and reads them anew from now on.
+    pub fn flush(&self) -> io::Result<()> {
+        let mut image = self.image.write();
+        if let Some(Image { file, .. }) = image.take_if(|image| image.tables.is_some()) {
+            self.export.lend(|client| client.flush())?;
+            *image = Image::qcow2(file)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves all reading to QEMU unless the file has the same in some blocks of that `data`. Nothing that
+    /// QEMU reports says which of its files is which disk, or that no wrapper has put a driver between.
+    pub fn check_against_qemu(&self, data: &[Range<u64>]) -> io::Result<()> {
+        let is_same = |offset: u64| {
+            let length = (self.bytes - offset).min(BLOCK_BYTES) as usize;
+            let (mut own, mut qemus) = ([0; BLOCK], [0; BLOCK]);
+            for _ in 0..SAMPLE_TRIES {
+                self.read(offset, &mut own[..length])?;
+                self.export.lend(|client| client.read_into(offset, &mut qemus[..length]))?;
+                if own == qemus {
+                    return Ok(true);
+                }
+            }
+            io::Result::Ok(false)
+        };
+        let step = (data.iter().map(|range| range.end - range.start).sum::<u64>() / SAMPLES as u64)
+            .max(BLOCK_BYTES);
+        let (mut skipped, mut differing) = (step / 2, 0);
+        for range in data.iter().filter(|_| self.image.read().is_some()) {
+            let mut offset = range.start + skipped;
+            while offset < range.end {
+                differing += usize::from(!is_same(offset - offset % BLOCK_BYTES)?);
+                offset += step;
+            }
+            skipped = offset - range.end;
+        }
+        if differing > 0 {
+            tracing::info!(differing, "a disk is read through QEMU, since its file differs");
+            self.image.write().take();
+        }
+        Ok(())
+    }
+
+    fn read_by_qemu(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.export.lend(|client| client.read_into(offset, into))
+    }
+}
+
+impl Image {
+    fn qcow2(file: DirectFile) -> io::Result<Option<Self>> {
+        Ok(Geometry::read(&file)?.map(|found| Self { file, tables: Some(Tables::new(found)) }))
+    }
+}
+
+impl DiskReader for Reader {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let (image, range) = (self.image.read(), offset..offset + into.len() as u64);
+        let (file, tables) = match &*image {
+            None => return self.read_by_qemu(offset, into),
+            Some(Image { file, tables: None }) => return file.read(offset, into),
+            Some(Image { file, tables: Some(tables) }) => (file, tables),
+        };
+        let runs_now = || -> io::Result<Option<Vec<Run>>> {
+            Geometry::read(file)?.map(|geometry| geometry.runs(file, range.clone())).transpose()
+        };
+        let runs = match self.is_under_job {
+            true => Some(tables.runs(file, range.clone())?),
+            false => runs_now()?,
+        };
+        for run in runs.iter().flatten() {
+            let part = &mut into[(run.range.start - offset) as usize..][..run.bytes()];
+            match run.place {
+                Place::File(offset) => file.read(offset, part)?,
+                Place::Zeros => part.fill(0),
+                Place::Qemu => self.read_by_qemu(run.range.start, part)?,
+            }
+        }
+        match self.is_under_job || runs.is_some() && runs == runs_now()? {
+            true => Ok(()),
+            false => self.read_by_qemu(offset, into),
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! The source's end of a seeding. It carries out [the machine's](super::machine) steps, and needs neither a
+//! move nor libvirt's job.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use decant_libvirt::disks::Disk;
+use decant_libvirt::{Connection, Domain, Uuid};
+use decant_sabotage::Sabotage;
+use decant_threads::KeyedLock;
+use decant_vmm::Process;
+use decant_vmm::blocks::{DiskReader, Extent, Manner, Outflow};
+use decant_vmm::storage::open_files;
+use parking_lot::Mutex;
+use serde_json::json;
+
+use super::error::SeedError;
+use super::machine::{Answer, Bug, Machine, MirrorSigns, Step};
+use super::reader::Reader;
+use super::tap::{self, Node, Tap};
+use crate::Libvirt;
+use crate::inventory::open_images::recorded_files;
+use crate::storage::mirror::jobs::is_drive_of;
+use crate::storage::nbd::{Context, Pool};
+
+/// How many of a disk's reads QEMU is given at once.
+const CONNECTIONS: usize = 8;
+
+/// QEMU is asked for the zeros in an extent of at least this size. A smaller one is just read.
+const PROBED_BYTES: u64 = 1 << 20;
+
+/// The first and the longest interval between two looks at the mirror.
+const LOOK_INTERVAL: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(25));
+
+/// A longer gap between two looks means that this host was frozen.
+const MAX_GAP: Duration = Duration::from_secs(1);
+
+/// This process's seedings. A domain has at most one.
+static ACTIVE: Mutex<BTreeMap<Uuid, Weak<Tap>>> = Mutex::new(BTreeMap::new());
+
+/// Held over a sweep, and while a seeding begins.
+static TURNS: KeyedLock<Uuid> = KeyedLock::new();
+
+/// What a disk's copy holds as its seeding begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Holds {
+    Zeros,
+    /// What the disk's backing images hold, but zeros in these ranges.
+    Base(Vec<Range<u64>>),
+    Anything,
+    /// Anything, but probably much of the disk. Only blocks whose digests differ are sent.
+    Similar,
+    /// The disk, but for what this bitmap of its top node has recorded. The seeding never changes that bitmap.
+    #[allow(dead_code, reason = "only a seed that outlives its move has one")]
+    Recorded(String),
+}
+
+/// What takes over the recording of the guest's writes.
+pub(crate) enum End<'a> {
+    Mirror(&'a mut dyn Successor),
+    /// A new bitmap of this name on each disk's top node, which has all that its copy lacks. It is the caller's,
+    /// and may be there after a failure too.
+    #[allow(dead_code, reason = "only a seed that outlives its move needs one")]
+    Bitmap(&'a str),
+}
+
+/// The mirror, as a seeding drives it.
+pub(crate) trait Successor {
+    /// Starts a job for each node, which copies only later writes.
+    fn start(&mut self, nodes: &[Node]) -> Result<(), SeedError>;
+
+    /// It fails if a job has ended.
+    fn look(&mut self) -> Result<MirrorSigns, SeedError>;
+
+    fn set_held(&mut self, is_held: bool) -> Result<(), SeedError>;
+}
+
+/// One seeding of a running domain's disks. Dropping it removes all that it has in QEMU.
+pub(crate) struct Seeding {
+    libvirt: Libvirt,
+    domain: Domain,
+    qemu: Process,
+    tap: Arc<Tap>,
+    readers: Vec<Arc<Reader>>,
+}
+
+/// One disk's part of a pass.
+struct Listed {
+    manner: Manner,
+    data: Vec<Range<u64>>,
+    zeros: Vec<Range<u64>>,
+}
+
+impl Seeding {
+    /// Unless it `is_under_job` of libvirt's, the caller must see to it that the disks still have the same top
+    /// nodes when the copy is used.
+    pub fn new(
+        libvirt: &Libvirt,
+        (domain, qemu): (&Domain, &Process),
+        disks: &[Disk],
+        is_under_job: bool,
+    ) -> Result<Self, SeedError> {
+        let (_turn, mut monitor) = (TURNS.lock(domain.uuid), libvirt.connect()?);
+        if active(domain).is_some() {
+            return Err(SeedError::Busy);
+        }
+        tap::sweep(&mut monitor, (domain, qemu))?;
+        let drives = monitor.qmp(domain, "query-block", json!({}))?;
+        let node_of = |Disk { alias, .. }: &Disk| {
+            let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, alias))?;
+            let (name, image) = (&drive["inserted"]["node-name"], &drive["inserted"]["image"]);
+            Some(Node { name: name.as_str()?.into(), bytes: image["virtual-size"].as_u64()? })
+        };
+        let missing = || decant_libvirt::Error::Monitor("one of its disks has gone".into());
+        let nodes = disks.iter().map(node_of).collect::<Option<_>>().ok_or_else(missing)?;
+        let files = open_images(&mut monitor, (domain, qemu), disks)?;
+        let tap = Arc::new(Tap::new(monitor, (domain, qemu), nodes)?);
+
+        let mut readers = Vec::new();
+        for (index, (disk, file)) in disks.iter().zip(files).enumerate() {
+            let (own, bytes) = (tap.clone(), tap.nodes[index].bytes);
+            let export =
+                Pool::new(CONNECTIONS, move || own.connect(index, None).map_err(io::Error::other));
+            let image = file.map(|file| (file, &*disk.format));
+            readers.push(Arc::new(Reader::open(bytes, image, export, is_under_job)?));
+        }
+        let (libvirt, domain, qemu) = (libvirt.clone(), domain.clone(), qemu.try_clone()?);
+        ACTIVE.lock().insert(domain.uuid, Arc::downgrade(&tap));
+        Ok(Self { libvirt, domain, qemu, tap, readers })
+    }
+
+    /// Fails with [`SeedError::NoServer`] if it could not run just now.
+    pub fn start_server(&self) -> Result<(), SeedError> {
+        self.tap.serve(&mut *self.tap.session()?)
+    }
+
+    /// What to open the flow with, in the disks' order.
+    pub fn readers(&self) -> Vec<Arc<dyn DiskReader>> {
+        self.readers.iter().map(|reader| reader.clone() as _).collect()
+    }
+
+    /// Returns once each copy has been flushed with all that its `end` does not know of. Cancel the `flow`
+    /// to end it sooner.
+    pub fn run(
+        self,
+        flow: &dyn Outflow,
+        holds: &[Holds],
+        mut end: End<'_>,
+    ) -> Result<(), SeedError> {
+        let (tap, disks) = (&self.tap, 0..self.readers.len());
+        let mut machine = Machine::new(matches!(end, End::Mirror(_)), Bug::armed());
+        let (mut listed, mut is_checked) = (Vec::new(), Sabotage::SeedReadsCache.is_on());
+        let (mut step_began, mut looked_at) = (Instant::now(), Instant::now());
+        while let Some(step) = machine.step() {
+            let mut answer = Answer::Done;
+            match (step, &mut end) {
+                (Step::Record(slot), _) => tap.record(slot.name())?,
+                (Step::Map | Step::List(_), _) => {
+                    let list = |disk| match step {
+                        Step::List(slot) => self.list(disk, &Holds::Recorded(slot.name().into())),
+                        _ => self.list(disk, &holds[disk]),
+                    };
+                    listed = disks.clone().map(list).collect::<Result<_, _>>()?;
+                    answer = Answer::Listed(listed.iter().map(Listed::bytes).sum());
+                }
+                (Step::Drop(slot), _) => {
+                    tap.remove(slot.name())?;
+                    Sabotage::SeedBitmapGap.strike(true, || std::thread::sleep(MAX_GAP));
+                }
+                (Step::Flush, _) => {
+                    for (reader, listed) in self.readers.iter().zip(&listed) {
+                        reader.flush()?;
+                        (!is_checked)
+                            .then(|| reader.check_against_qemu(&listed.data))
+                            .transpose()?;
+                    }
+                    is_checked = true;
+                }
+                (Step::Send, end) => {
+                    if matches!(end, End::Bitmap(_)) {
+                        tap.rest()?;
+                        self.readers.iter().for_each(|reader| reader.export.hang_up());
+                    }
+                    send(flow, &listed)?;
+                }
+                (Step::Keep(slot), End::Bitmap(name)) => {
+                    tap.record(name).and_then(|()| tap.merge(slot.name(), name))?;
+                }
+                (Step::StartMirror, End::Mirror(mirror)) => {
+                    tap.session().and_then(|_session| mirror.start(&tap.nodes))?;
+                }
+                (Step::Hold | Step::Release, End::Mirror(mirror)) => {
+                    tap.session().and_then(|_session| mirror.set_held(step == Step::Hold))?;
+                }
+                (Step::Look(_), End::Mirror(mirror)) => {
+                    let signs = tap.session().and_then(|_session| mirror.look())?;
+                    answer = Answer::Mirror(signs, looked_at.elapsed().min(MAX_GAP));
+                }
+                _ => unreachable!("a seeding with this end has no {step:?}"),
+            }
+            machine.answer(answer)?;
+            looked_at = Instant::now();
+            let took = step_began.elapsed();
+            if machine.step() == Some(step) {
+                std::thread::sleep((took / 8).clamp(LOOK_INTERVAL.0, LOOK_INTERVAL.1));
+            } else {
+                tracing::debug!(vm = self.domain.name, ?step, ?answer, ?took, "a seeding's step");
+                step_began = looked_at;
+            }
+        }
+        tap.finish()
+    }
+
+    /// What a copy lacks, if it `holds` that.
+    fn list(&self, disk: usize, holds: &Holds) -> Result<Listed, SeedError> {
+        let all = 0..self.tap.nodes[disk].bytes;
+        let (manner, ranges) = match holds {
+            Holds::Zeros => (Manner::OntoZeros, vec![all]),
+            Holds::Anything => (Manner::Overwrite, vec![all]),
+            Holds::Similar => (Manner::ByDigests, vec![all]),
+            Holds::Recorded(bitmap) => (Manner::Overwrite, self.tap.dirty(disk, bitmap)?),
+            Holds::Base(hidden) => {
+                let mut client = self.tap.connect(disk, Some(Context::Top))?;
+                let hidden = hidden.iter().map(|range| range.start..range.end.min(all.end));
+                let top = client.extents(Context::Top, all.clone(), usize::MAX)?;
+                (Manner::Overwrite, union(top.into_iter().chain(hidden).collect()))
+            }
+        };
+        let (probed, mut data): (Vec<_>, Vec<_>) =
+            ranges.into_iter().partition(|range| range.end - range.start >= PROBED_BYTES);
+        let (mut zeros, mut client) = (Vec::new(), None);
+        for range in probed {
+            let client = match &mut client {
+                Some(client) => client,
+                none => none.insert(self.tap.connect(disk, Some(Context::Zeros))?),
+            };
+            let mut at = range.start;
+            for zero in client.extents(Context::Zeros, range.clone(), usize::MAX)? {
+                data.extend((at < zero.start).then_some(at..zero.start));
+                at = zero.end;
+                zeros.extend((manner != Manner::OntoZeros).then_some(zero));
+            }
+            data.extend((at < range.end).then_some(at..range.end));
+        }
+        Ok(Listed { manner, data, zeros })
+    }
+}
+
+impl Drop for Seeding {
+    fn drop(&mut self) {
+        let _turn = TURNS.lock(self.domain.uuid);
+        // Whoever has ended it has swept, and another seeding may have begun since.
+        if active(&self.domain).is_some_and(|tap| Arc::ptr_eq(&tap, &self.tap))
+            && let Err(error) = end_in_turn(&self.libvirt, (&self.domain, &self.qemu))
+        {
+            tracing::warn!(vm = self.domain.name, %error, "cannot clear up after a seeding yet");
+        }
+    }
+}
+
+impl Listed {
+    fn bytes(&self) -> u64 {
+        self.data.iter().chain(&self.zeros).map(|range| range.end - range.start).sum()
+    }
+}
+
+/// Disks that are sent in one manner share a pass.
+fn send(flow: &dyn Outflow, listed: &[Listed]) -> Result<(), SeedError> {
+    for manner in [Manner::OntoZeros, Manner::Overwrite, Manner::ByDigests] {
+        let mut extents = Vec::new();
+        for (disk, listed) in listed.iter().enumerate().filter(|(_, own)| own.manner == manner) {
+            for (ranges, is_zero) in [(&listed.data, false), (&listed.zeros, true)] {
+                extents.extend(ranges.iter().cloned().map(|range| Extent { disk, range, is_zero }));
+            }
+        }
+        (!extents.is_empty()).then(|| flow.pass(&extents, manner)).transpose()?;
+    }
+    Ok(())
+}
+
+fn union(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        last.end = if touches { last.end.max(next.end) } else { last.end };
+        touches
+    });
+    ranges
+}
+
+/// The file that QEMU has open for each disk, if that holds the disk in its format and nothing else.
+fn open_images(
+    monitor: &mut Connection,
+    (domain, qemu): (&Domain, &Process),
+    disks: &[Disk],
+) -> Result<Vec<Option<File>>, SeedError> {
+    let (recorded, open) = (recorded_files(monitor, domain), open_files(qemu.pid())?);
+    let id_of = |file: fs::Metadata| match file.rdev() {
+        0 => (file.dev(), file.ino()),
+        device => (device, 0),
+    };
+    let mut open_image = |disk: &Disk| {
+        let is_plain = !disk.is_encrypted && disk.offset == 0 && !disk.has_data_file;
+        let path = monitor.path_of(disk.image.as_ref().filter(|_| is_plain)?).ok()??;
+        let real = path.canonicalize().ok()?;
+        let (fd, _) = open.iter().find(|(_, name)| *name == real)?;
+        let file = File::open(format!("/proc/{}/fd/{fd}", qemu.pid())).ok()?;
+        // Two images may have swapped names.
+        let id = id_of(file.metadata().ok()?);
+        let is_at_path = id == id_of(real.metadata().ok()?);
+        (is_at_path && recorded.get(&path).is_none_or(|known| *known == id)).then_some(file)
+    };
+    Ok(disks.iter().map(&mut open_image).collect())
+}
+
+fn active(domain: &Domain) -> Option<Arc<Tap>> {
+    ACTIVE.lock().get(&domain.uuid)?.upgrade()
+}
+
+/// Ends any seeding that this process has of the domain, and removes what any has left in its QEMU.
+pub(crate) fn end(libvirt: &Libvirt, (domain, qemu): (&Domain, &Process)) -> Result<(), SeedError> {
+    let _turn = TURNS.lock(domain.uuid);
+    end_in_turn(libvirt, (domain, qemu))
+}
+
+fn end_in_turn(libvirt: &Libvirt, (domain, qemu): (&Domain, &Process)) -> Result<(), SeedError> {
+    active(domain).inspect(|tap| tap.end());
+    ACTIVE.lock().remove(&domain.uuid);
+    match qemu.is_alive() && tap::is_marked(qemu) {
+        true => tap::sweep(&mut libvirt.connect()?, (domain, qemu)),
+        false => Ok(()),
+    }
+}
+
+/// Removes what a seeding has left whose agent has died, or could not reach libvirtd.
+pub(crate) fn sweep_if_orphaned(
+    monitor: &mut Connection,
+    (domain, qemu): (&Domain, &Process),
+) -> Result<(), SeedError> {
+    if active(domain).is_some() || !tap::is_marked(qemu) {
+        return Ok(());
+    }
+    let _turn = TURNS.lock(domain.uuid);
+    active(domain).map_or_else(|| tap::sweep(monitor, (domain, qemu)), |_| Ok(()))
+}

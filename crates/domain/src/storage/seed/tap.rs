@@ -1,0 +1,280 @@
+//! What a seeding has in the source's QEMU: dirty bitmaps, and an NBD server that shows them and the disks.
+//!
+//! libvirt knows of neither, and its backups need that one server. So a *marker* in QEMU's own directory lists
+//! the disks' nodes for as long as anything may be there, and whoever finds it with no seeding [sweeps](sweep).
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::ops::Range;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use decant_libvirt::{Connection, Domain, Error};
+use decant_vmm::Process;
+use decant_vmm::blocks::BLOCK_BYTES;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use serde_json::{Value, json};
+
+use super::error::SeedError;
+use super::machine::Slot;
+use crate::carrier::sockets::{connect_to, private_directory};
+use crate::storage::nbd::{Client, Context};
+
+const MARKER: &str = "decant-seeding";
+
+/// It is there for as long as QEMU's NBD server is a seeding's.
+const SOCKET: &str = "decant-seed";
+
+/// A bitmap must be disabled to be read, so a copy is.
+const COPY: &str = "decant-seed-copy";
+
+/// A bitmap has at most this many bits, which take 64 MiB, unless each would stand for over [`MAX_CHUNK_BYTES`].
+const MAX_BITS: u64 = 1 << 29;
+const MAX_CHUNK_BYTES: u64 = 64 << 10;
+
+/// How long QEMU may take over one request for a disk. A flush waits for all that the guest has written.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long an export that was deleted may keep its bitmap busy.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A disk in QEMU.
+pub(crate) struct Node {
+    /// The node through which the guest reaches it.
+    pub name: String,
+    pub bytes: u64,
+}
+
+pub(super) struct Tap {
+    domain: Domain,
+    qemu: Process,
+    directory: PathBuf,
+    pub nodes: Vec<Node>,
+    /// `None` once the seeding has ended. Held over each call, so that nothing is added after that.
+    session: Mutex<Option<Session>>,
+}
+
+pub(super) struct Session {
+    monitor: Connection,
+    is_serving: bool,
+}
+
+/// What one bit of a disk's bitmaps stands for.
+pub(crate) fn chunk_bytes(disk_bytes: u64) -> u64 {
+    disk_bytes.div_ceil(MAX_BITS).next_power_of_two().clamp(BLOCK_BYTES, MAX_CHUNK_BYTES)
+}
+
+impl Slot {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::A => "decant-seed-a",
+            Self::B => "decant-seed-b",
+        }
+    }
+}
+
+impl Tap {
+    pub fn new(
+        monitor: Connection,
+        (domain, qemu): (&Domain, &Process),
+        nodes: Vec<Node>,
+    ) -> io::Result<Self> {
+        let (directory, session) =
+            (private_directory(qemu)?, Session { monitor, is_serving: false });
+        let (domain, qemu) = (domain.clone(), qemu.try_clone()?);
+        Ok(Self { domain, qemu, directory, nodes, session: Some(session).into() })
+    }
+
+    /// Keeps the seeding from ending. It fails if it has.
+    pub fn session(&self) -> Result<MappedMutexGuard<'_, Session>, SeedError> {
+        let session = MutexGuard::try_map(self.session.lock(), Option::as_mut);
+        // The domain's name may lead to another QEMU by now.
+        session.ok().filter(|_| self.qemu.is_alive()).ok_or(SeedError::Ended)
+    }
+
+    /// Adds a bitmap to each disk.
+    pub fn record(&self, name: &str) -> Result<(), SeedError> {
+        self.nodes.iter().try_for_each(|node| self.add(&mut *self.session()?, node, name, false))
+    }
+
+    /// Gives each disk's bitmap `to` all that `from` has.
+    pub fn merge(&self, from: &str, to: &str) -> Result<(), SeedError> {
+        self.nodes.iter().try_for_each(|node| {
+            let merge = json!({ "node": node.name, "target": to, "bitmaps": [from] });
+            self.qmp(&mut *self.session()?, "block-dirty-bitmap-merge", merge)
+        })
+    }
+
+    pub fn remove(&self, name: &str) -> Result<(), SeedError> {
+        let remove = |node: &Node| {
+            Ok(remove_bitmap(&mut self.session()?.monitor, &self.domain, &node.name, name)?)
+        };
+        self.nodes.iter().try_for_each(remove)
+    }
+
+    /// What a disk's bitmap has recorded up to now. It records on.
+    pub fn dirty(&self, disk: usize, bitmap: &str) -> Result<Vec<Range<u64>>, SeedError> {
+        let (node, id) = (&self.nodes[disk], format!("decant-seed-{:08x}", rand::random::<u32>()));
+        let mut session = self.session()?;
+        self.serve(&mut session)?;
+        self.add(&mut session, node, COPY, true)?;
+        let merge = json!({ "node": node.name, "target": COPY, "bitmaps": [bitmap] });
+        self.qmp(&mut session, "block-dirty-bitmap-merge", merge)?;
+        let export = json!({ "type": "nbd", "id": id, "name": id, "node-name": node.name, "bitmaps": [COPY] });
+        self.qmp(&mut session, "block-export-add", export)?;
+        drop(session);
+
+        let context = Context::Dirty(COPY);
+        let dirty = self.open(&id, Some(context))?.extents(context, 0..node.bytes, usize::MAX)?;
+        let mut session = self.session()?;
+        self.qmp(&mut session, "block-export-del", json!({ "id": id, "mode": "hard" }))?;
+        remove_bitmap(&mut session.monitor, &self.domain, &node.name, COPY)?;
+        Ok(dirty)
+    }
+
+    /// Connects to a disk's export, and starts the server for that if need be.
+    pub fn connect(&self, disk: usize, context: Option<Context<'_>>) -> Result<Client, SeedError> {
+        self.serve(&mut *self.session()?)?;
+        let client = self.open(&export_name(disk), context)?;
+        (client.bytes == self.nodes[disk].bytes).then_some(client).ok_or(SeedError::Resized)
+    }
+
+    /// Stops the server until it is next needed. Its exports keep the disks from being resized or detached.
+    pub fn rest(&self) -> Result<(), SeedError> {
+        let mut session = self.session()?;
+        match std::mem::take(&mut session.is_serving) {
+            true => self.qmp(&mut session, "nbd-server-stop", json!({})),
+            false => Ok(()),
+        }
+    }
+
+    /// Ends a seeding that has removed its bitmaps.
+    pub fn finish(&self) -> Result<(), SeedError> {
+        self.rest()?;
+        let mut session = self.session.lock();
+        session.take().ok_or(SeedError::Ended)?;
+        _ = fs::remove_file(self.directory.join(MARKER));
+        Ok(())
+    }
+
+    /// Fails every later call, and leaves the rest to a [`sweep`].
+    pub fn end(&self) {
+        // A guard may have swept, just before this agent added something.
+        if let Some(_session) = self.session.lock().take() {
+            _ = self.mark();
+        }
+    }
+
+    pub fn serve(&self, session: &mut Session) -> Result<(), SeedError> {
+        if session.is_serving {
+            return Ok(());
+        }
+        self.mark()?;
+        let address = json!({ "type": "unix", "data": { "path": self.directory.join(SOCKET) } });
+        let server = json!({ "addr": address, "max-connections": 0 });
+        match session.monitor.qmp(&self.domain, "nbd-server-start", server) {
+            Err(Error::Monitor(why)) => return Err(SeedError::NoServer(why)),
+            started => session.is_serving = started.map(|_| true)?,
+        }
+        self.nodes.iter().enumerate().try_for_each(|(disk, node)| {
+            let name = export_name(disk);
+            let export = json!({
+                "type": "nbd", "id": name, "name": name, "node-name": node.name, "allocation-depth": true,
+            });
+            self.qmp(session, "block-export-add", export)
+        })
+    }
+
+    fn open(&self, export: &str, context: Option<Context<'_>>) -> io::Result<Client> {
+        let socket = connect_to(&self.directory.join(SOCKET), self.qemu.pid())?;
+        socket.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+        Client::open(socket, export, context)
+    }
+
+    fn add(
+        &self,
+        session: &mut Session,
+        node: &Node,
+        name: &str,
+        is_disabled: bool,
+    ) -> Result<(), SeedError> {
+        self.mark()?;
+        let bitmap = json!({
+            "node": node.name, "name": name, "granularity": chunk_bytes(node.bytes), "disabled": is_disabled,
+        });
+        self.qmp(session, "block-dirty-bitmap-add", bitmap)
+    }
+
+    fn mark(&self) -> io::Result<()> {
+        let names = String::from_iter(self.nodes.iter().map(|node| format!("{}\n", node.name)));
+        match File::create_new(self.directory.join(MARKER)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            marker => marker?.write_all(names.as_bytes()),
+        }
+    }
+
+    fn qmp(&self, session: &mut Session, command: &str, arguments: Value) -> Result<(), SeedError> {
+        Ok(session.monitor.qmp(&self.domain, command, arguments).map(drop)?)
+    }
+}
+
+fn export_name(disk: usize) -> String {
+    format!("decant-seed-disk-{disk}")
+}
+
+/// Whether a seeding may have something in that QEMU.
+pub(super) fn is_marked(qemu: &Process) -> bool {
+    private_directory(qemu).is_ok_and(|directory| directory.join(MARKER).exists())
+}
+
+/// Removes whatever a seeding has left. It may be repeated, and several processes may do it at once.
+pub(super) fn sweep(
+    monitor: &mut Connection,
+    (domain, qemu): (&Domain, &Process),
+) -> Result<(), SeedError> {
+    let directory = private_directory(qemu)?;
+    let nodes = match read_marker(&directory.join(MARKER)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        nodes => nodes?,
+    };
+    if directory.join(SOCKET).exists() {
+        match monitor.qmp(domain, "nbd-server-stop", json!({})) {
+            Ok(_) | Err(Error::Monitor(_)) => _ = fs::remove_file(directory.join(SOCKET)),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    for node in nodes.lines() {
+        for name in [Slot::A.name(), Slot::B.name(), COPY] {
+            remove_bitmap(monitor, domain, node, name)?;
+        }
+    }
+    _ = fs::remove_file(directory.join(MARKER));
+    Ok(())
+}
+
+/// QEMU's user can put anything in the marker's place.
+fn read_marker(path: &Path) -> io::Result<String> {
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    io::read_to_string(File::options().read(true).custom_flags(flags).open(path)?.take(16 << 10))
+}
+
+/// A bitmap or a node that is not there counts as removed.
+fn remove_bitmap(
+    monitor: &mut Connection,
+    domain: &Domain,
+    node: &str,
+    name: &str,
+) -> Result<(), Error> {
+    let deadline = Instant::now() + BUSY_TIMEOUT;
+    loop {
+        let bitmap = json!({ "node": node, "name": name });
+        match monitor.qmp(domain, "block-dirty-bitmap-remove", bitmap) {
+            Err(Error::Monitor(why)) if why.contains("not found") => return Ok(()),
+            Err(Error::Monitor(_)) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            outcome => return outcome.map(drop),
+        }
+    }
+}

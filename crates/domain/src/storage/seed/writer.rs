@@ -1,0 +1,161 @@
+//! Writes a disk's copy: straight into its file where that is safe, and otherwise through the QEMU that has
+//! the image open.
+//!
+//! The file gets a raw disk, and the clusters that a qcow2 image had when it was opened. QEMU is never asked
+//! about those, so it cannot free one. A mirror can, so from its start on all goes through QEMU.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use decant_sabotage::Sabotage;
+use decant_vmm::Process;
+use decant_vmm::blocks::{DiskReader, DiskWriter};
+use parking_lot::RwLock;
+
+use super::direct::DirectFile;
+use super::tables::{Geometry, Place, Run, extend};
+use crate::storage::nbd::Pool;
+
+/// An image that is more fragmented has the rest written by QEMU.
+const MAX_RUNS: usize = 1 << 20;
+
+/// One disk's copy.
+pub(crate) struct Writer {
+    bytes: u64,
+    /// `None` if all goes through QEMU.
+    mapped: RwLock<Option<Mapped>>,
+    export: Option<Pool>,
+    /// Whether QEMU has been given something since it last flushed.
+    is_export_unflushed: AtomicBool,
+    /// The QEMU whose locks keep others out of the file.
+    owner: Option<Process>,
+}
+
+/// The parts of a disk that have a place in its file.
+struct Mapped {
+    file: DirectFile,
+    runs: Vec<Run>,
+}
+
+/// Where a part of a request goes.
+enum Way<'a> {
+    File(&'a DirectFile, u64),
+    Qemu(&'a Pool),
+}
+
+impl Writer {
+    /// `image` is the copy's file, open to be written, and its format, unless it is encrypted or a slice.
+    /// Only a raw one can do without an `export`, which must have written nothing yet.
+    pub fn open(
+        bytes: u64,
+        image: Option<(File, &str)>,
+        export: Option<Pool>,
+        owner: Option<Process>,
+    ) -> io::Result<Self> {
+        let mapped = image.map(|(file, format)| Mapped::open(file, format, bytes)).transpose()?;
+        Ok(Self { bytes, mapped: mapped.into(), export, is_export_unflushed: false.into(), owner })
+    }
+
+    /// Call it before anyone else writes through the export.
+    pub fn leave_to_qemu(&self) -> io::Result<()> {
+        if Sabotage::SeedWritesUnderMirror.is_on() {
+            return Ok(());
+        }
+        self.mapped.write().take().map_or(Ok(()), |mapped| mapped.file.flush())
+    }
+
+    /// Gives `visit` each part of a range, and that part's place within the range.
+    fn split(
+        &self,
+        range: Range<u64>,
+        mut visit: impl FnMut(Way<'_>, Range<u64>, Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if range.end > self.bytes {
+            return Err(io::ErrorKind::InvalidInput.into());
+        } else if self.owner.as_ref().is_some_and(|owner| !owner.is_alive()) {
+            return Err(io::Error::other("its QEMU has ended"));
+        }
+        let (mapped, mut at) = (self.mapped.read(), range.start);
+        let export = || self.export.as_ref().map(Way::Qemu).ok_or(io::ErrorKind::Unsupported);
+        while at < range.end {
+            let next = mapped.as_ref().and_then(|Mapped { file, runs }| {
+                Some((file, runs.get(runs.partition_point(|run| run.range.end <= at))?))
+            });
+            let (way, end) = match next {
+                Some((file, Run { range, place: Place::File(offset) })) if range.start <= at => {
+                    (Way::File(file, offset + (at - range.start)), range.end)
+                }
+                Some((_, run)) => (export()?, run.range.start),
+                None => (export()?, range.end),
+            };
+            let end = end.min(range.end);
+            visit(way, at..end, (at - range.start) as usize..(end - range.start) as usize)?;
+            at = end;
+        }
+        Ok(())
+    }
+}
+
+impl Mapped {
+    fn open(file: File, format: &str, bytes: u64) -> io::Result<Self> {
+        let (file, mut runs) = (DirectFile::new(file, true)?, Vec::new());
+        if format == "raw" {
+            extend(&mut runs, 0..bytes, Place::File(0));
+        } else if format == "qcow2"
+            && let Some(geometry) = Geometry::read(&file)?.filter(|found| !found.has_history)
+        {
+            geometry.scan(&file, |range, offset| {
+                extend(&mut runs, range, Place::File(offset));
+                runs.len() < MAX_RUNS
+            })?;
+        }
+        Ok(Self { file, runs })
+    }
+}
+
+impl DiskReader for Writer {
+    fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        self.split(offset..offset + into.len() as u64, |way, range, part| match way {
+            Way::File(file, offset) => file.read(offset, &mut into[part]),
+            Way::Qemu(pool) => pool.lend(|client| client.read_into(range.start, &mut into[part])),
+        })
+    }
+}
+
+impl DiskWriter for Writer {
+    fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.split(offset..offset + data.len() as u64, |way, range, part| match way {
+            Way::File(file, offset) => file.write(offset, &data[part]),
+            Way::Qemu(pool) => {
+                self.is_export_unflushed.store(true, Ordering::Relaxed);
+                pool.lend(|client| client.write(range.start, &data[part]))
+            }
+        })
+    }
+
+    fn zero(&self, range: Range<u64>) -> io::Result<()> {
+        self.split(range, |way, range, part| match way {
+            Way::File(file, offset) => file.zero(offset..offset + part.len() as u64),
+            Way::Qemu(pool) => {
+                self.is_export_unflushed.store(true, Ordering::Relaxed);
+                pool.lend(|client| client.zero(range))
+            }
+        })
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.mapped.read().iter().try_for_each(|mapped| mapped.file.flush())?;
+        match &self.export {
+            Some(pool) if self.is_export_unflushed.swap(false, Ordering::Relaxed) => {
+                pool.lend(|client| client.flush())
+            }
+            _ => Ok(()),
+        }
+    }
+}
