@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-disks bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -61,6 +61,10 @@ bench: build test-packages
 # A host of KVM domains, drained by decant and by virsh. Needs 60 GiB. For options, such as BENCH='--contents real', see docs/bench.md.
 bench-drain: build installed-packages trixie
 	$(SUDO) target/release/decant-lab bench drain $(BENCH)
+
+# A domain with a local disk, drained by decant and by virsh. Needs 48 GiB. For options, such as BENCH='--only random', see docs/bench.md.
+bench-disks: build installed-packages trixie
+	$(SUDO) target/release/decant-lab bench disks $(BENCH)
 
 # QEMU's stream beside virsh, on a busy guest. Needs KVM. For other movers: make bench-stream BENCH='stream virsh-tls-1'
 bench-stream: build test-packages test-guests
