@@ -17,7 +17,7 @@ use super::relay::{Relay, Release};
 use super::{FINISH, Guest, RESUME, SUSPEND, Stage, Step, Table, Victim};
 use crate::qemu::in_sandbox;
 
-const LOCAL: &str = "/var/lib/libvirt/images";
+pub const LOCAL: &str = "/var/lib/libvirt/images";
 
 /// The engine's steps, with the start and the end of the mirror for two that it does not change.
 pub fn steps() -> [Step; 10] {
@@ -88,7 +88,7 @@ fn read_image(rig: &Rig, host: &str, image: &str) -> Result<Vec<u8>> {
 }
 
 impl Table {
-    fn for_mirrors(options: Options) -> Result<Self> {
+    pub fn for_mirrors(options: Options) -> Result<Self> {
         let table = Self::start(MigrationEngine::Decant, Victim::Guard, options)?;
         for host in table.rig.hosts() {
             table.rig.run(host, &format!("mkdir -p {LOCAL}"))?;
@@ -102,7 +102,7 @@ impl Table {
         self.rig.script("b", &script).map(drop)
     }
 
-    fn migrate(&self, guest: &mut Guest, to: &'static str) -> Result<Migration> {
+    pub fn migrate(&self, guest: &mut Guest, to: &'static str) -> Result<Migration> {
         let ended = self.rig.await_end(self.rig.send(&guest.name, to, Postcopy::Never)?)?;
         ensure!(ended.phase == Phase::Completed, "{ended:?}");
         guest.home = to;
@@ -110,7 +110,7 @@ impl Table {
     }
 
     /// Starts a move to `b`, and has `act` once `host` has come to that moment.
-    fn at(
+    pub fn at(
         &self,
         guest: &Guest,
         (host, moment): (&str, Moment),

@@ -10,6 +10,7 @@ mod network_disks;
 mod owners;
 mod paused;
 mod relay;
+mod seed;
 mod variables;
 mod versions;
 

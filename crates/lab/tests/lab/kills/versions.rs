@@ -42,6 +42,11 @@ macro_rules! rows {
             }
 
             #[test]
+            fn every_kind_of_local_image_arrives_whole() {
+                run_under($suite, seed::every_kind_of_image_arrives_whole);
+            }
+
+            #[test]
             fn a_paused_domain_moves_twice_by_the_engine() {
                 run_under($suite, |it| paused::moves_there_and_back(MigrationEngine::Decant, it));
             }
