@@ -1,21 +1,36 @@
-//! Builds the library that is preloaded into an arriving QEMU. The crate embeds it.
+//! Builds the two libraries that go into QEMU. The crate embeds them.
 
+use std::hash::{DefaultHasher, Hasher};
 use std::path::PathBuf;
 use std::process::Command;
 
-const SOURCES: &str = "src/carrier/preload";
+/// Of the library that is preloaded into an arriving QEMU.
+const PRELOAD: &str = "src/carrier/preload";
+
+/// Of the one that lends a running QEMU's dirty log.
+const LOG: &str = "src/carrier/qemu_log/log.c";
 
 fn main() {
-    println!("cargo::rerun-if-changed={SOURCES}");
+    println!("cargo::rerun-if-changed={PRELOAD}");
+    let sources = ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c"];
+    build("align.so", &sources.map(|name| format!("{PRELOAD}/{name}")));
+
+    println!("cargo::rerun-if-changed={LOG}");
+    let mut hasher = DefaultHasher::new();
+    hasher.write(&std::fs::read(LOG).expect("the library has its source"));
+    // A thread's name has room for no more.
+    let version = format!("{:04x}", hasher.finish() & 0xffff);
+    println!("cargo::rustc-env=LOG_VERSION={version}");
+    build("log.so", &[format!("-DVERSION=\"{version}\""), LOG.into()]);
+}
+
+fn build(library: &str, arguments: &[String]) {
     let out = PathBuf::from(std::env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let status = Command::new(std::env::var_os("CC").unwrap_or("cc".into()))
         .args(["-shared", "-fPIC", "-Os", "-s", "-Wall", "-pthread"])
-        .args(
-            ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c"]
-                .map(|it| format!("{SOURCES}/{it}")),
-        )
+        .args(arguments)
         .arg("-o")
-        .arg(out.join("align.so"))
+        .arg(out.join(library))
         .status();
-    assert!(status.expect("a C compiler is needed").success(), "cannot build {SOURCES}");
+    assert!(status.expect("a C compiler is needed").success(), "cannot build {library}");
 }

@@ -1,5 +1,5 @@
 #!/bin/bash
-# apparmor.sh memory|stream|local|network
+# apparmor.sh memory|stream|local|network|log
 # A domain moves there and back under libvirt's own enforcing profiles. lib/confined.sh has the cases that SELinux shares.
 # It needs a kernel with AppArmor, so the lab's tests run it in the nested machine.
 # shellcheck source=/dev/null
@@ -43,6 +43,7 @@ stream)
     boot_confined "${name}x" "$(disk /srv/vms/long.qcow2)"; doctor_says a '^failed domain .*a name of over 66 bytes' ;;
 local) fleet a b; move_local_disk "$name" ;;
 network) fleet a b; move_network_disk ;;
+log) . "$LIB/loader-kills.sh"; boot_confined web "$(disk /srv/vms/web.qcow2)"; fleet a b; outlives_its_loader web ;;
 *) fail "which?" ;;
 esac
 ! denials | grep 'decant\|tunnelmigrate' || bug "AppArmor denied QEMU one of decant's files"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# selinux.sh memory|refusals|stream|local|network
+# selinux.sh memory|refusals|stream|local|network|log
 # A domain moves there and back under Debian's enforcing policy, with packaging/decant.cil. One whose shared disk would be relabelled is refused.
 # It needs a kernel that has booted with `security=selinux enforcing=0`, so the lab's tests run it in the nested machine.
 # POLICY may name a copy of a RHEL host's /etc/selinux/targeted, which then gets no module.
@@ -74,6 +74,7 @@ refusals)
 stream) start_decant; move_by_stream stream ;;
 local) start_decant; move_local_disk local ;;
 network) start_decant; move_network_disk ;;
+log) . "$LIB/loader-kills.sh"; boot_confined web "$(disk /srv/vms/web.qcow2)"; start_decant; outlives_its_loader web ;;
 *) fail "which?" ;;
 esac
 denials; ! denials | grep -q 'decant\|userfaultfd' || bug "SELinux denied something of decant's"

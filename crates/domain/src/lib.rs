@@ -57,6 +57,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 pub use crate::carrier::confinement::{Confinement, LIBRARIES};
+pub use crate::carrier::qemu_log::{LogUse, QemuLog, Tracking, rehearse as rehearse_qemu_log};
 pub use crate::destination::Arrival;
 pub use crate::inventory::file_conflicts::{Reservation, check_no_mapped_file};
 pub use crate::inventory::local_files::LocalFiles;
@@ -97,6 +98,8 @@ pub struct Libvirt {
     pub inject: bool,
     /// Whether the engine may carry a domain whose QEMU cannot show it a `virsh domjobabort`.
     pub allow_unseen_aborts: bool,
+    /// Which domains the engine tracks by QEMU's own dirty log.
+    pub qemu_log: LogUse,
     /// Storage that every host sees at the same path.
     pub directories: Vec<PathBuf>,
     /// Those of them that the operator knows to be shared, where nothing can prove it.
@@ -140,6 +143,7 @@ impl Default for Libvirt {
             // because `virsh domjobabort` then succeeds, and the move goes on. Turn it on if moves are
             // cancelled only through decant or its proxy. See journal/bug-ss8-abort-says-done.md.
             allow_unseen_aborts: false,
+            qemu_log: LogUse::default(),
             // Lets domains with shared disks move; the gain was not measured. Empty because a peer
             // may name files there. List the storage that all hosts mount. See
             // journal/bug-l4-source-gets-any-file.md.

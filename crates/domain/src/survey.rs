@@ -11,6 +11,7 @@ use decant_libvirt::{
 
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
+use crate::carrier::qemu_log::{Tracking, find_doubt};
 use crate::carrier::{abilities, nesting};
 use crate::inventory::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
@@ -401,6 +402,9 @@ impl Survey {
         let uses_kvm = DomainXml::parse(&texts.0)?.uses_kvm();
         let is_unchanged = last.is_some_and(|last| last.texts == texts);
         let has_passed = is_unchanged && last.is_some_and(|last| last.refusal.is_none());
+        // A move's retry must not find the verdict that the move began with.
+        let is_unchanged = is_unchanged && !(has_passed && find_doubt(&qemu).is_some());
+        let has_passed = has_passed && is_unchanged;
         let is_current = |last: &&Verdict| {
             is_unchanged && last.at.elapsed() < VERDICT_LIFETIME || has_passed && !uses_kvm
         };
@@ -414,12 +418,10 @@ impl Survey {
             }
             let mut connection = self.libvirt.connect()?;
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;
-            Ok(match has_passed {
-                true => nesting::refusal(&mut connection, domain)?,
-                false => {
-                    self.libvirt.disks_to_mirror(&mut connection, (domain, &qemu), None)?.err()
-                }
-            })
+            if has_passed && nesting::sign(&mut connection, domain)?.is_none() {
+                return Ok(None);
+            }
+            Ok(self.libvirt.disks_to_mirror(&mut connection, (domain, &qemu), None)?.err())
         };
         // A move asks again when it begins, so an old verdict does no harm.
         let refusal = match inspect() {
@@ -470,11 +472,6 @@ impl Libvirt {
         {
             return Ok(Some(refusal));
         }
-        if live.uses_kvm()
-            && let Some(refusal) = nesting::refusal(connection, domain)?
-        {
-            return Ok(Some(refusal));
-        }
         let Layout { regions, small_blocks, .. } = match Layout::query(connection, domain) {
             Err(Error::Monitor(refusal)) => return Ok(Some(refusal)),
             layout => layout?,
@@ -488,6 +485,9 @@ impl Libvirt {
         if let Err(refusal) = check_small(&small_blocks) {
             return Ok(Some(refusal));
         }
-        Ok(decant_memory::check_regions(qemu.as_fd(), &regions).err().map(|it| it.to_string()))
+        if let Err(refusal) = decant_memory::check_regions(qemu.as_fd(), &regions) {
+            return Ok(Some(refusal.to_string()));
+        }
+        Ok(Tracking::of(self.qemu_log, (connection, domain), (qemu, &regions), &live)?.err())
     }
 }

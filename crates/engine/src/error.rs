@@ -44,6 +44,14 @@ pub enum Error {
     /// The guest's memory failed.
     #[error(transparent)]
     Memory(#[from] decant_memory::Error),
+    /// The VMM's own dirty log cannot be relied on.
+    #[error(
+        "{0}; the guest stays, and its next move does without that log, or goes by QEMU's stream"
+    )]
+    Doubt(decant_memory::Doubt),
+    /// The destination has not compared its sample of pages.
+    #[error("the destination has not answered the check of a sample of pages")]
+    NoSample,
     /// A read of the guest's memory failed, for this reason.
     #[error("{0}")]
     Unreadable(String),

@@ -14,15 +14,17 @@ use crate::{Error, HUGE_PAGE_BYTES, PAGE_BYTES, Ram, Region};
 /// This only keeps a VMM that never stops changing its mappings from holding the caller for ever.
 const MAX_LISTINGS: u32 = 10_000;
 
+const GIGANTIC_PAGE_BYTES: usize = 1 << 30;
+
 /// What backs a region.
 #[derive(Debug)]
 pub(crate) enum Backing {
     /// Private memory with no file, which is QEMU's default.
     Anonymous,
     /// A private mapping of hugetlbfs. The guest's writes do not reach the file.
-    PrivateHugetlb(FileId),
+    PrivateHugetlb { id: FileId, page_bytes: usize },
     /// A shared mapping of a file on a tmpfs or of a memfd, or else on hugetlbfs.
-    Shared { file: File, id: FileId, is_hugetlb: bool },
+    Shared { file: File, id: FileId, page_bytes: usize },
 }
 
 /// Checks that a guest with these regions in `process` (a pidfd) could leave. It changes nothing.
@@ -77,7 +79,7 @@ impl Backing {
             let file = File::from(memfd_create("unplugged", MemfdFlags::CLOEXEC)?);
             file.set_len(region.bytes)?;
             let id = FileId::of(&file.metadata()?);
-            std::io::Result::Ok(Self::Shared { file, id, is_hugetlb: false })
+            std::io::Result::Ok(Self::Shared { file, id, page_bytes: PAGE_BYTES })
         };
         create().map_err(Error::trying("make room for an unplugged region's pages"))
     }
@@ -109,14 +111,16 @@ impl Backing {
             .map_err(Error::trying("open a file of guest memory"))?
             .ok_or(refuse("is not a file on a tmpfs or on hugetlbfs"))?;
         let is_hugetlb = system.f_type == libc::HUGETLBFS_MAGIC;
+        let page_bytes =
+            if is_hugetlb { usize::try_from(system.f_bsize).unwrap_or(0) } else { PAGE_BYTES };
         if FileId::of(&metadata) != id || metadata.len() < region.bytes {
             Err(Error::WrongMapping)
-        } else if is_hugetlb && usize::try_from(system.f_bsize) != Ok(HUGE_PAGE_BYTES) {
-            Err(refuse("has huge pages of another size than 2 MiB"))
+        } else if is_hugetlb && ![HUGE_PAGE_BYTES, GIGANTIC_PAGE_BYTES].contains(&page_bytes) {
+            Err(refuse("has huge pages of another size than 2 MiB or 1 GiB"))
         } else if is_shared {
-            Ok(Self::Shared { file, id, is_hugetlb })
+            Ok(Self::Shared { file, id, page_bytes })
         } else if is_hugetlb {
-            Ok(Self::PrivateHugetlb(id))
+            Ok(Self::PrivateHugetlb { id, page_bytes })
         } else {
             Err(refuse("is a private mapping of a tmpfs, which reading would fill"))
         }
@@ -126,12 +130,16 @@ impl Backing {
     pub fn origin(&self) -> Origin {
         match *self {
             Self::Anonymous => Origin::Anonymous,
-            Self::PrivateHugetlb(id) => Origin::File { id, is_shared: false },
+            Self::PrivateHugetlb { id, .. } => Origin::File { id, is_shared: false },
             Self::Shared { id, .. } => Origin::File { id, is_shared: true },
         }
     }
 
-    pub fn is_hugetlb(&self) -> bool {
-        matches!(self, Self::PrivateHugetlb(_) | Self::Shared { is_hugetlb: true, .. })
+    /// More than a small page's only on hugetlbfs.
+    pub fn page_bytes(&self) -> usize {
+        match *self {
+            Self::Anonymous => PAGE_BYTES,
+            Self::PrivateHugetlb { page_bytes, .. } | Self::Shared { page_bytes, .. } => page_bytes,
+        }
     }
 }

@@ -8,7 +8,7 @@
 //! Anonymous memory needs none of this: there the marker goes with the page.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, PageSet, Span};
 
@@ -27,6 +27,8 @@ pub struct DiscardLog {
     /// For each hugetlbfs page, one small page in it that was read and did not hold zeros. A huge
     /// page is freed whole, so if this one holds zeros now, the rest do too. `None` for other chunks.
     sentinels: Vec<Option<AtomicU32>>,
+    /// Cleared once the VMM frees no huge page any more.
+    has_sentinels: AtomicBool,
 }
 
 /// A mapping of a tmpfs file that nobody touches. A punch takes its pages out of every mapping, and
@@ -45,14 +47,20 @@ impl DiscardLog {
     pub fn new(ram: &Ram) -> Result<Self, Error> {
         let mut witnesses = Layout::new();
         for piece in ram.regions() {
-            let file = piece.region.ballooned_file().filter(|_| !piece.region.is_hugetlb);
+            let file = piece.region.ballooned_file().filter(|_| !piece.region.is_hugetlb());
             let witness = file.map(|file| Witness::new(file, piece.local)).transpose()?;
             witnesses.push(piece.local.bytes().len() as u64, witness);
         }
-        let sentinel = |chunk| ram.split(chunk).any(|it| it.region.is_hugetlb);
+        let sentinel = |chunk| ram.split(chunk).any(|it| it.region.is_hugetlb());
         let chunks = ram.all().split(CHUNK_PAGES);
         let sentinels = chunks.map(|it| sentinel(it).then(|| NO_SENTINEL.into())).collect();
-        Ok(Self { witnesses, sentinels })
+        Ok(Self { witnesses, sentinels, has_sentinels: true.into() })
+    }
+
+    /// The balloon is stopped, as under a [`WriteLog`](crate::WriteLog). Files on a tmpfs are still
+    /// watched, since virtio-mem frees their pages too.
+    pub fn on_balloon_stopped(&self) {
+        self.has_sentinels.store(false, SeqCst);
     }
 
     /// Watches pages that have been write-protected, and are about to be read.
@@ -73,6 +81,7 @@ impl DiscardLog {
     /// Call this for every page that is read to be sent.
     pub fn on_read(&self, page: Page, contents: &[u8]) {
         if let Some(sentinel) = &self.sentinels[Span::page(page).chunk()]
+            && self.has_sentinels.load(SeqCst)
             && sentinel.load(SeqCst) == NO_SENTINEL
             && contents != [0; PAGE_BYTES]
         {

@@ -58,6 +58,7 @@ mod userfault;
 mod view;
 mod widelz;
 mod write_faults;
+mod write_log;
 
 use std::io;
 use std::path::PathBuf;
@@ -87,6 +88,7 @@ pub use userfault::create_userfaultfd;
 pub use view::GuestView;
 pub use widelz::{fastest_widelz, widelz_variants};
 pub use write_faults::{WriteFaultServer, WriteFaults};
+pub use write_log::{Doubt, WriteLog};
 
 /// Bytes in a page.
 pub const PAGE_BYTES: usize = decant_protocol::PAGE_BYTES;
@@ -142,6 +144,17 @@ pub enum Error {
         /// Why it failed.
         cause: io::Error,
     },
+    /// A library could not be loaded. The VMM runs on as before.
+    #[error("cannot load a library into the VMM, which is unharmed: could not {step}: {cause}")]
+    Loading {
+        /// What was tried.
+        step: &'static str,
+        /// Why it failed.
+        cause: io::Error,
+    },
+    /// The VMM's own [`WriteLog`] has failed.
+    #[error("{0}")]
+    Log(io::Error),
     /// The [`injector`] has failed, and says why.
     #[error("{0}")]
     Injector(String),

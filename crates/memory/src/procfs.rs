@@ -153,7 +153,7 @@ pub(crate) struct Area<'a> {
     pub is_writable: bool,
     /// Up to its first space.
     pub path: &'a str,
-    offset: u64,
+    pub offset: u64,
 }
 
 impl<'a> Area<'a> {

@@ -7,7 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::Arc;
 
-use decant_protocol::{CHUNK_PAGES, Page, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Page, Span};
 
 use crate::backing::Backing;
 use crate::private::{PrivateMemory, PrivateRegion};
@@ -27,7 +27,8 @@ pub struct Ram(Layout<Part>);
 #[derive(Debug)]
 pub(crate) struct Part {
     pub origin: Origin,
-    pub is_hugetlb: bool,
+    /// More than a small page's only on hugetlbfs.
+    pub page_bytes: usize,
     /// The VMM no longer has this region, and a file that nobody sees stands in.
     pub is_unplugged: bool,
     access: Access,
@@ -46,8 +47,8 @@ impl Ram {
             let file = File::options().read(true).write(true).open(path)?;
             let (metadata, mut layout) = (file.metadata()?, Layout::new());
             let origin = Origin::File { id: FileId::of(&metadata), is_shared: true };
-            let access = Access::Shared(SharedFile::new(file, false, false)?);
-            let part = Part { origin, is_hugetlb: false, is_unplugged: false, access };
+            let access = Access::Shared(SharedFile::new(file, PAGE_BYTES, false)?);
+            let part = Part { origin, page_bytes: PAGE_BYTES, is_unplugged: false, access };
             match layout.push(metadata.len(), part) {
                 Some(_) => Ok(Self(layout)),
                 None => Err(io::Error::other("it is not a whole number of pages below 16 TiB")),
@@ -89,17 +90,18 @@ impl Ram {
         for (region, backing) in regions.iter().zip(backings) {
             let is_unplugged = backing.is_none();
             let backing = backing.map_or_else(|| Backing::stand_in(region), Ok)?;
-            let (origin, is_hugetlb) = (backing.origin(), backing.is_hugetlb());
+            let (origin, page_bytes) = (backing.origin(), backing.page_bytes());
+            let is_hugetlb = page_bytes > PAGE_BYTES;
             let access = match backing {
                 Backing::Shared { file, .. } => Access::Shared(
-                    SharedFile::new(file, is_hugetlb, true)
+                    SharedFile::new(file, page_bytes, true)
                         .map_err(Error::trying("map the guest's memory"))?,
                 ),
                 _ => Access::Private(private.region(region.address, is_hugetlb)),
             };
-            let span = layout.push(region.bytes, Part { origin, is_hugetlb, is_unplugged, access });
+            let span = layout.push(region.bytes, Part { origin, page_bytes, is_unplugged, access });
             let span = span.ok_or(Error::unsupported(region, "is not whole pages below 16 TiB"))?;
-            // A chunk is tracked and published at once, so it must be one huge page exactly.
+            // A chunk is tracked and published at once, so it must lie in one huge page.
             if is_hugetlb && (span.start | span.end) % CHUNK_PAGES != 0 {
                 let why = "is on hugetlbfs, and follows a region that is no multiple of 2 MiB";
                 return Err(Error::unsupported(region, why));
@@ -118,6 +120,11 @@ impl Ram {
             Origin::Anonymous => [0; 2],
         };
         self.regions().flat_map(numbers).collect()
+    }
+
+    /// The size of its largest pages on hugetlbfs, or else of a small page.
+    pub fn largest_page_bytes(&self) -> usize {
+        self.regions().map(|piece| piece.region.page_bytes).fold(PAGE_BYTES, usize::max)
     }
 
     /// Every page.
@@ -293,7 +300,8 @@ impl Ram {
 
     /// Whether all of it is in shared files of ordinary memory, which outlive the VMM and reserve nothing.
     pub fn is_on_tmpfs(&self) -> bool {
-        self.regions().all(|piece| piece.region.shared_file().is_some() && !piece.region.is_hugetlb)
+        self.regions()
+            .all(|piece| piece.region.shared_file().is_some() && !piece.region.is_hugetlb())
     }
 
     pub(crate) fn discard_all(&self) -> Result<(), Error> {
@@ -302,11 +310,15 @@ impl Ram {
 }
 
 impl Part {
+    pub fn is_hugetlb(&self) -> bool {
+        self.page_bytes > PAGE_BYTES
+    }
+
     /// Whether `MADV_COLLAPSE` would do good. It would give the guest a copy of each page that KSM
     /// has merged, and the host may have no room for those.
     pub fn is_collapsible(&self) -> bool {
         let is_merged = matches!(&self.access, Access::Private(it) if it.has_merged_pages());
-        !(self.is_hugetlb || self.is_unplugged || is_merged)
+        !(self.is_hugetlb() || self.is_unplugged || is_merged)
     }
 
     /// The region's shared file, if a balloon may punch it.

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use crate::numa::Policy;
 use crate::phantom::Phantoms;
 use crate::sigbus::Guarded;
-use crate::{Error, HUGE_PAGE_BYTES, Kernel, Mapping, PAGE_BYTES, cachestat, holes};
+use crate::{Error, Kernel, Mapping, PAGE_BYTES, cachestat, holes};
 
 const FIND_HOLES: &str = "find the holes of the guest's memory";
 
@@ -40,8 +40,8 @@ pub(crate) struct SharedFile {
 }
 
 impl SharedFile {
-    pub fn new(file: File, is_hugetlb: bool, has_balloon: bool) -> io::Result<Self> {
-        let page_bytes = if is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
+    pub fn new(file: File, page_bytes: usize, has_balloon: bool) -> io::Result<Self> {
+        let is_hugetlb = page_bytes > PAGE_BYTES;
         let mapping = Guarded::new(map(&file)?, page_bytes);
         let (paused_blocks, is_emptied) = Default::default();
         let reads_holes = !is_hugetlb && !Kernel::probe().map_err(io::Error::other)?.cachestat;

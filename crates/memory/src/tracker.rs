@@ -10,7 +10,7 @@
 //! A page is clean only if its entry in `/proc/PID/pagemap` is protected. So a page that was discarded,
 //! one that the kernel skipped, and all memory that is no longer tracked count as dirty.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use decant_protocol::Span;
 use decant_sabotage::Sabotage;
@@ -21,7 +21,8 @@ use crate::procfs::{self, Origin, Usage};
 use crate::region::{self, Piece};
 use crate::userfault::Mode;
 use crate::view::Mapped;
-use crate::{Error, GuestView, PAGE_BYTES, WriteFaultServer, WriteFaults};
+use crate::write_log::Logged;
+use crate::{Error, GuestView, PAGE_BYTES, WriteFaultServer, WriteFaults, WriteLog};
 
 /// Dirty tracking of one guest. It stays on until the view is [released](GuestView::release).
 #[derive(Debug)]
@@ -31,12 +32,14 @@ pub struct Tracker {
     pid: i32,
     /// `None` if the kernel resolves write faults by itself.
     synchronous: Option<Synchronous>,
+    /// Set if the VMM's own log takes the page tables' place.
+    logged: OnceLock<Logged>,
 }
 
 /// How a chunk can be spared the faults of tracking by page, if its dirty pages are found otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Coarse {
-    /// It is not spared: it is on hugetlbfs, or the kernel has no `PAGEMAP_SCAN`.
+    /// It is not spared: it is on hugetlbfs, a log tracks it, or the kernel has no `PAGEMAP_SCAN`.
     Nothing,
     /// It is left unprotected. It is anonymous, and a write would split its protected huge page.
     Unprotected,
@@ -65,7 +68,28 @@ impl Tracker {
         // Registering works only while the process lives, which proves that `pid` had not been
         // reused.
         view.register(Mode::TrackWrites)?;
-        Ok(Self { view, pagemap, pid, synchronous })
+        Ok(Self { view, pagemap, pid, synchronous, logged: OnceLock::new() })
+    }
+
+    /// Switches `log` on, and tracks the guest by that. Call it at most once, before anything is armed.
+    pub fn use_log(&self, log: Arc<dyn WriteLog>) -> Result<(), Error> {
+        self.logged.set(Logged::start(log, self.view.clone())?).expect("it is called once");
+        Ok(())
+    }
+
+    /// Whether [`Self::use_log`] has succeeded.
+    pub fn uses_log(&self) -> bool {
+        self.logged.get().is_some()
+    }
+
+    /// Brings [`Self::dirty`] up to date. Under a log it may otherwise lack the latest writes.
+    pub fn refresh(&self) -> Result<(), Error> {
+        self.logged.get().map_or(Ok(()), Logged::refresh)
+    }
+
+    /// The same for a guest that will write no more, so only the first call takes time.
+    pub fn settle(&self) -> Result<(), Error> {
+        self.logged.get().map_or(Ok(()), Logged::settle)
     }
 
     /// The faults that the guest's writes wait in, if they wait at all. This tracker answers them, so
@@ -80,6 +104,9 @@ impl Tracker {
     ///
     /// Under KVM a vCPU that touches `span` waits for the whole call, about 5 ms a GiB.
     pub fn arm(&self, span: Span) -> Result<(), Error> {
+        if let Some(logged) = self.logged.get() {
+            return logged.take_dirty(span).map(drop);
+        }
         self.populate(span)?;
         self.view.write_protect(span)
     }
@@ -88,7 +115,9 @@ impl Tracker {
     pub fn coarse(&self, chunk: Span) -> Coarse {
         let any = |is: fn(&Mapped) -> bool| self.view.split(chunk).any(|piece| is(piece.region));
         match () {
-            () if !self.uses_ioctl() || any(|region| region.is_hugetlb) => Coarse::Nothing,
+            () if !self.uses_ioctl() || self.uses_log() || any(Mapped::is_hugetlb) => {
+                Coarse::Nothing
+            }
             () if chunk.end > self.view.real.end => Coarse::Nothing,
             () if any(|region| region.origin == Origin::Anonymous) => Coarse::Unprotected,
             () => Coarse::ProtectedWhole,
@@ -133,6 +162,9 @@ impl Tracker {
 
     /// The dirty pages of `span`, in order: those written since they were last write-protected.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
+        if let Some(logged) = self.logged.get() {
+            return logged.dirty(span);
+        }
         if !self.uses_ioctl() {
             return self.scan(span, Query::WRITTEN);
         }
@@ -147,6 +179,9 @@ impl Tracker {
     /// Returns the dirty pages of `span` and write-protects them again (`PM_SCAN_WP_MATCHING`),
     /// which clears their dirty bits.
     pub fn take_dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
+        if let Some(logged) = self.logged.get() {
+            return logged.take_dirty(span);
+        }
         if !self.uses_ioctl() {
             return self.take_dirty_in_two_steps(span);
         }

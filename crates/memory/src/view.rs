@@ -14,7 +14,7 @@ use crate::numa::Placement;
 use crate::procfs::{self, Origin};
 use crate::region::{self, Layout, Piece};
 use crate::userfault::{Installed, Mode, SYNCHRONOUS, Userfault, last_errno};
-use crate::{Error, HUGE_PAGE_BYTES, Kernel, Ram, Region, WriteFaults};
+use crate::{Error, Kernel, Ram, Region, WriteFaults};
 
 /// How much memory one call releases or collapses: 64 MiB, which takes a few hundred microseconds.
 const PIECE_PAGES: u32 = 32 * CHUNK_PAGES;
@@ -39,7 +39,7 @@ pub struct GuestView {
 pub(crate) struct Mapped {
     pub address: u64,
     pub origin: Origin,
-    pub is_hugetlb: bool,
+    page_bytes: usize,
     name: String,
 }
 
@@ -67,8 +67,8 @@ impl GuestView {
         let attach = || {
             let mut layout = Layout::new();
             for (Region { name, address, bytes }, piece) in regions.iter().zip(ram.regions()) {
-                let (origin, is_hugetlb) = (piece.region.origin, piece.region.is_hugetlb);
-                let mapped = Mapped { address: *address, origin, is_hugetlb, name: name.clone() };
+                let (origin, page_bytes) = (piece.region.origin, piece.region.page_bytes);
+                let mapped = Mapped { address: *address, origin, page_bytes, name: name.clone() };
                 assert_eq!(layout.push(*bytes, mapped), Some(piece.span()));
                 if address.checked_add(*bytes).is_none() {
                     return Err(io::Error::other("its address is out of range"));
@@ -118,13 +118,13 @@ impl GuestView {
 
     /// Whether any region is on hugetlbfs.
     pub fn has_hugetlb(&self) -> bool {
-        self.layout.regions().any(|piece| piece.region.is_hugetlb)
+        self.layout.regions().any(|piece| piece.region.is_hugetlb())
     }
 
     /// The pages that the guest gets at once if it gets `page`: all of a hugetlbfs page.
     pub fn granule(&self, page: Page) -> Span {
-        let is_hugetlb = self.split(Span::page(page)).any(|piece| piece.region.is_hugetlb);
-        Span::around(page, if is_hugetlb { CHUNK_PAGES } else { 1 })
+        let piece = self.split(Span::page(page)).next().expect("each page is in a region");
+        piece.global(Span::around(piece.local.start, piece.region.granule_pages()))
     }
 
     /// Maps pages into the guest (`UFFDIO_CONTINUE`), each atomically, and wakes the threads that
@@ -164,8 +164,7 @@ impl GuestView {
     fn install(&self, span: Span, wake: bool) -> Result<Outcome, Error> {
         let mut outcome = Outcome::Mapped;
         for piece in self.split(span.within(self.real)) {
-            let page_bytes = if piece.region.is_hugetlb { HUGE_PAGE_BYTES } else { PAGE_BYTES };
-            let (mut rest, page_bytes) = (piece.addresses(), page_bytes as u64);
+            let (mut rest, page_bytes) = (piece.addresses(), piece.region.page_bytes as u64);
             while !rest.is_empty() {
                 rest.start += match self.userfault.install(rest.clone(), wake) {
                     Ok(Installed::Bytes(bytes)) => bytes,
@@ -222,10 +221,12 @@ impl GuestView {
     /// all the guest's page faults wait. So this goes in pieces, and leaves the lock free for at
     /// least half the time.
     pub fn release(&self) -> Result<(), Error> {
-        for piece in self.layout.all().split(PIECE_PAGES) {
-            let began = Instant::now();
-            self.unregister(piece)?;
-            std::thread::sleep(began.elapsed());
+        for region in self.layout.regions() {
+            for piece in region.local.split(PIECE_PAGES.max(region.region.granule_pages())) {
+                let began = Instant::now();
+                self.unregister(region.global(piece))?;
+                std::thread::sleep(began.elapsed());
+            }
         }
         self.repeat_faults()
     }
@@ -307,6 +308,10 @@ impl GuestView {
         (self.features()? == SYNCHRONOUS).then(faults).transpose()
     }
 
+    pub(crate) fn all(&self) -> Span {
+        self.layout.all()
+    }
+
     pub(crate) fn process(&self) -> BorrowedFd<'_> {
         self.process.as_fd()
     }
@@ -370,6 +375,16 @@ impl GuestView {
 enum Outcome {
     Mapped,
     SkippedHoles,
+}
+
+impl Mapped {
+    pub fn is_hugetlb(&self) -> bool {
+        self.page_bytes > PAGE_BYTES
+    }
+
+    fn granule_pages(&self) -> u32 {
+        narrow(self.page_bytes / PAGE_BYTES)
+    }
 }
 
 impl Piece<'_, Mapped> {

@@ -153,6 +153,13 @@ impl Backlog {
         &self.pending
     }
 
+    /// The pages that are pending or queued.
+    pub fn unsent(&self) -> PageSet {
+        let mut unsent = self.pending.clone();
+        self.queued.iter().flat_map(|batch| &batch.runs).for_each(|run| unsent.insert(run.span));
+        unsent
+    }
+
     /// The pages known to be holes.
     pub fn holes(&self) -> &PageSet {
         &self.holes

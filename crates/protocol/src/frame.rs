@@ -210,7 +210,8 @@ impl Expected {
     }
 }
 
-fn checksum(bytes: &[u8]) -> u32 {
+/// The checksum of a frame, or of a sampled page.
+pub fn checksum(bytes: &[u8]) -> u32 {
     narrow(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes))
 }
 

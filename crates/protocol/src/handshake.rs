@@ -79,6 +79,7 @@ impl Format {
                     message::IDLE_CORES,
                     message::KEPT_STREAMS,
                     message::REMNANTS,
+                    message::PAGE_SAMPLE,
                     WIDELZ_CLASSES,
                     crate::blocks::FEATURE,
                 ])

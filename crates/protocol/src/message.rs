@@ -37,6 +37,12 @@ pub const KEPT_STREAMS: &str = "kept-streams";
 /// The feature by which a destination tells what it [holds](ToSource::Holds) from a failed attempt.
 pub const REMNANTS: &str = "remnants";
 
+/// The feature by which a source has [a sample of pages](ToDestination::Sample) compared before its commit.
+pub const PAGE_SAMPLE: &str = "page-sample";
+
+/// The most pages that a [`ToDestination::Sample`] may have.
+pub const MAX_SAMPLE_PAGES: usize = 16 << 10;
+
 /// From the source, on the control connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToDestination {
@@ -62,6 +68,8 @@ pub enum ToDestination {
     /// With [`KEPT_STREAMS`]: this is the move's last frame on the bulk stream that carries it. Only the
     /// greeting of another move may follow.
     Release,
+    /// With [`PAGE_SAMPLE`]: asks for the [checksums](ToSource::Checksums) of these pages, as they are staged.
+    Sample(Vec<Page>),
 }
 
 impl ToDestination {
@@ -114,6 +122,8 @@ pub enum ToSource {
     /// With [`REMNANTS`] and [deltas](crate::delta): a failed attempt has left copies of these pages. So
     /// each may first go as a delta with no blocks, which is refused unless its digest fits.
     Holds(Vec<Span>),
+    /// Answers a [`ToDestination::Sample`], on its connection, with the CRC-32C of each page.
+    Checksums(Vec<u32>),
 }
 
 /// One migration's part in reserving a host's link for a pause.

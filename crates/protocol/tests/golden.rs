@@ -121,6 +121,7 @@ fn messages() {
         ToDestination::Demand(Demand::Handover),
         ToDestination::Claim(message::Claim::Wanted),
         ToDestination::Release,
+        ToDestination::Sample(vec![4, 1000]),
     ];
     assert_messages("to-destination", &to_destination);
 
@@ -144,6 +145,7 @@ fn messages() {
         ToSource::PongWithGrant(Advice::default(), message::Grant::Offered),
         ToSource::IdleCores(250),
         ToSource::Holds(vec![Span::new(0, 512)]),
+        ToSource::Checksums(vec![300]),
     ];
     assert_messages("to-source", &to_source);
 }

@@ -78,6 +78,10 @@ pub enum Sabotage {
     RemnantTrusted,
     /// A page that a failed attempt left passes for one of zeros, so a zero marker leaves it there.
     RemnantPassesForZeros,
+    /// Page tables track a domain that needs QEMU's own dirty log, and no sample of pages is compared.
+    QemuLogUnused,
+    /// QEMU's own dirty log never has one page in eight.
+    LogMissesPages,
     /// A disk's block of a broken session is written after a later session's.
     LateBlocksLand,
     /// A pass of disk blocks ends with no flush.

@@ -458,7 +458,8 @@ impl Agent {
                     env.send(socket, Side::Source, Packet::Pages(answer));
                 }
             }
-            Some(PageEvent::Rtt(..) | PageEvent::IdleCores(_)) | None => {}
+            Some(PageEvent::Rtt(..) | PageEvent::IdleCores(_) | PageEvent::Checksums(_)) | None => {
+            }
         }
     }
 

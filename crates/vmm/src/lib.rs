@@ -279,6 +279,11 @@ pub trait Vmm: Send + Sync {
         None
     }
 
+    /// On a source: the VMM's own dirty log, if that is to track the guest.
+    fn write_log(&self) -> Option<Arc<dyn decant_memory::WriteLog>> {
+        None
+    }
+
     /// Whether all the guest's RAM must have memory, even what it has never used.
     fn is_preallocated(&self) -> bool {
         false

@@ -106,6 +106,8 @@ pub enum PageEvent {
     Holds(Vec<Span>),
     /// An RTT sample, and how the destination wants its link used.
     Rtt(Duration, Advice, Option<Grant>),
+    /// See [`ToSource::Checksums`].
+    Checksums(Vec<u32>),
     /// See [`ToSource::IdleCores`].
     IdleCores(u32),
 }
@@ -412,6 +414,7 @@ impl Source {
             }
             ToSource::IdleCores(hundredths) => return Ok(Some(PageEvent::IdleCores(hundredths))),
             ToSource::Holds(spans) => return Ok(Some(PageEvent::Holds(spans))),
+            ToSource::Checksums(sums) => return Ok(Some(PageEvent::Checksums(sums))),
             ToSource::UrgentStalled => pool.on_urgent_stalled(),
             ToSource::Finals(words) => self.sessions.on_finals(
                 PageSet::from_words(self.pages, words)

@@ -52,6 +52,11 @@ impl Confinement {
         LIBRARIES[usize::from(self != Self::None)]
     }
 
+    /// The directory from which QEMU may load a library.
+    pub fn libraries(self) -> &'static Path {
+        Path::new(self.library()).parent().expect("it is in a directory")
+    }
+
     /// Fails if the host's policy forbids the engine, or leaves no place for its library.
     pub fn check_engine(self) -> Result<(), String> {
         let mut places =

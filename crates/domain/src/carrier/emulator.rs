@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// A program's device and inode, and when it last changed.
-type ProgramId = (u64, u64, i64, i64);
+pub type ProgramId = (u64, u64, i64, i64);
 
 /// The program that last told its major version. Asking takes 20 ms of linking.
 static LAST_VERSION: Mutex<Option<(ProgramId, u64)>> = Mutex::new(None);
@@ -53,7 +53,7 @@ pub fn known_major_version(qemu: &Process) -> Option<u64> {
     LAST_VERSION.lock().filter(|last| last.0 == id).map(|last| last.1)
 }
 
-fn id_of(program: &str) -> io::Result<ProgramId> {
+pub fn id_of(program: &str) -> io::Result<ProgramId> {
     fs::metadata(program).map(|file| (file.dev(), file.ino(), file.ctime(), file.ctime_nsec()))
 }
 

@@ -14,6 +14,7 @@ pub(crate) mod preload;
 pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;
+pub(crate) mod qemu_log;
 pub(crate) mod saver;
 pub(crate) mod selinux;
 pub(crate) mod sockets;

@@ -1,18 +1,18 @@
 //! Finds guests that run guests of their own.
 //!
 //! The CPU writes an inner guest's virtual-APIC page and posted interrupts past all page tables, so
-//! the engine cannot track them. Most CPU models allow nesting, and few guests use it. So this goes
+//! only [QEMU's log](super::qemu_log) has them. Most CPU models allow nesting, and few guests use it. So this goes
 //! by KVM's count of entries into inner guests, and not by the XML. A vCPU that libvirt's own migration
 //! brought here inside an inner guest has made no entry, so it also asks where each one is now.
 
 use decant_libvirt::{Connection, Domain, Error};
 use serde_json::{Value, json};
 
-/// Why the engine must not move a domain under KVM, if it must not.
-pub fn refusal(connection: &mut Connection, domain: &Domain) -> Result<Option<String>, Error> {
+/// Why page tables must not track a domain under KVM, if they must not.
+pub fn sign(connection: &mut Connection, domain: &Domain) -> Result<Option<&'static str>, Error> {
     let wanted = json!([{ "provider": "kvm", "names": ["nested_run", "guest_mode"] }]);
     let arguments = json!({ "target": "vcpu", "providers": wanted });
-    Ok(judge(&connection.qmp(domain, "query-stats", arguments)?).map(String::from))
+    Ok(judge(&connection.qmp(domain, "query-stats", arguments)?))
 }
 
 fn judge(vcpus: &Value) -> Option<&'static str> {
@@ -24,9 +24,7 @@ fn judge(vcpus: &Value) -> Option<&'static str> {
     let answers = vcpus.as_array().into_iter().flatten().map(has_nested);
     match answers.collect::<Option<Vec<_>>>().and_then(|answers| answers.into_iter().max()) {
         Some(false) => None,
-        Some(true) => {
-            Some("it has run guests of its own, whose pages decant's engine cannot track")
-        }
+        Some(true) => Some("it has run guests of its own"),
         None => Some("KVM does not say whether it has run guests of its own"),
     }
 }

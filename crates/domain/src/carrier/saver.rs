@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use decant_api::agent::Offer;
 use decant_libvirt::{Connection, DomainXml};
@@ -14,6 +15,7 @@ use serde_json::json;
 use crate::carrier::device_stream::{self, Sizes, SmallPages};
 use crate::carrier::layout::{check_small, query_sizes};
 use crate::carrier::nesting;
+use crate::carrier::qemu_log::QemuLog;
 use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
 use crate::storage::images::bitmap_storage::NodesWithBitmaps;
@@ -33,6 +35,7 @@ pub struct Saver {
     tracker: BlockTracker,
     pages: SmallPages,
     uses_kvm: bool,
+    log: Option<Arc<QemuLog>>,
     disks: WritableDisks,
     with_bitmaps: NodesWithBitmaps,
 }
@@ -42,7 +45,7 @@ impl Saver {
         copy: &DomainCopy,
         job: &mut Connection,
         blocks: Vec<Region>,
-        offer: &Offer,
+        (offer, log): (&Offer, Option<Arc<QemuLog>>),
     ) -> io::Result<Self> {
         check_small(&blocks).map_err(io::Error::other)?;
         place_for_devices(copy.process().map_err(io::Error::other)?)?;
@@ -62,6 +65,7 @@ impl Saver {
             tracker,
             pages,
             uses_kvm,
+            log,
             disks,
             with_bitmaps: NodesWithBitmaps::query(job, &copy.domain, &[])
                 .map_err(io::Error::other)?,
@@ -79,9 +83,11 @@ impl Saver {
     ) -> io::Result<Vec<u8>> {
         // It may have begun since the move did.
         if self.uses_kvm
-            && let Some(reason) = nesting::refusal(job, &copy.domain).map_err(io::Error::other)?
+            && !self.log.as_ref().is_some_and(|log| log.is_on())
+            && let Some(sign) = nesting::sign(job, &copy.domain).map_err(io::Error::other)?
         {
-            return Err(io::Error::other(reason));
+            let why = format!("{sign}, which this move was not set up to track; try again");
+            return Err(io::Error::other(why));
         }
         self.disks.flush(job, &copy.domain).map_err(io::Error::other)?;
         let path = place_for_devices(qemu)?;

@@ -16,6 +16,8 @@ use serde_json::json;
 use super::runner::{Caller, Trouble};
 use super::stream::Sending;
 use super::{Departure, Disks};
+use crate::carrier::confinement::Confinement;
+use crate::carrier::qemu_log::Tracking;
 use crate::carrier::saver::Saver;
 use crate::carrier::{postcopy, qemu};
 use crate::copy::DomainCopy;
@@ -172,7 +174,15 @@ impl Opening<'_> {
         };
         let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
         (this.leaving, this.why_no_postcopy) = (leaving, why_no_postcopy);
-        let saver = small_blocks.map(|blocks| Saver::track(&this.copy, job, blocks, offer));
+        if offer.stream.is_none() {
+            let qemu = (self.qemu, &*this.copy.record().regions);
+            let libraries = Confinement::of_host(job)?.libraries();
+            let tracking = Tracking::of(libvirt.qemu_log, (job, domain), qemu, xml)?;
+            let log = tracking.and_then(|how| how.open(self.qemu, libraries, xml.uses_kvm()));
+            this.log = log.map_err(|why| Error::cannot_carry("be tracked", why))?;
+        }
+        let saver = small_blocks
+            .map(|blocks| Saver::track(&this.copy, job, blocks, (offer, this.log.clone())));
         let saver = saver.transpose().map_err(|error| match this.copy.blame("be tracked", error) {
             Error::Failed { action, reason } => Error::CannotCarry { action, reason },
             error => error,

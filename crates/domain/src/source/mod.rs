@@ -14,6 +14,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain};
+use decant_memory::WriteLog;
 use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{
@@ -26,6 +27,7 @@ use serde_json::{Value, json};
 use self::runner::{Caller, Runner, Trouble};
 use self::stream::Sending;
 use crate::carrier::qemu;
+use crate::carrier::qemu_log::QemuLog;
 use crate::carrier::saver::Saver;
 use crate::carrier::sockets::private_directory;
 use crate::copy::DomainCopy;
@@ -61,6 +63,8 @@ pub struct Departure {
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
     saver: Mutex<Option<Saver>>,
+    /// `None` unless it is to track the guest, and in a later agent.
+    log: Option<Arc<QemuLog>>,
     /// Takes the saver's place if QEMU's own stream carries the domain. `None` in a later agent.
     sending: Option<Sending>,
     mirror: Mirror,
@@ -117,6 +121,7 @@ impl Departure {
             carries_reboot: false.into(),
             monitor: None.into(),
             saver: None.into(),
+            log: None,
             sending: None,
             mirror: Mirror::new(Vec::new(), Default::default()),
             relay: OnceLock::new(),
@@ -386,6 +391,10 @@ impl Vmm for Departure {
         self.why_no_postcopy
     }
 
+    fn write_log(&self) -> Option<Arc<dyn WriteLog>> {
+        self.log.clone().map(|log| log as _)
+    }
+
     fn throttle(&self, percent: u8) -> Result<Throttle, Error> {
         let vcpus = self.qmp("be throttled", "query-cpus-fast", json!({}))?;
         Throttle::start(self.copy.process()?, vcpu_threads(&vcpus), percent)
@@ -407,6 +416,7 @@ impl Vmm for Departure {
 impl Mover for Departure {
     fn conclude(&self, end: End) -> Result<(), Error> {
         self.saver.lock().take();
+        self.log.iter().for_each(|log| log.stop());
         self.hashed.lock().take();
         self.attempt(Goal::Conclude(end))
     }

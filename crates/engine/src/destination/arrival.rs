@@ -11,6 +11,7 @@ use decant_core::destination::{ConnectionId, Input};
 use decant_core::timeout::TICK;
 use decant_protocol::compression::Decompressor;
 use decant_protocol::delta::Hasher;
+use decant_protocol::message::MAX_SAMPLE_PAGES;
 use decant_protocol::pages::{Fill, Pages};
 use decant_protocol::{CHUNK_PAGES, Page, Round, Span};
 use decant_threads::{NoThread, Reserved};
@@ -24,7 +25,7 @@ use super::memory::GuestMemory;
 use super::prealloc::Prealloc;
 use super::stage::{self, Publish, Stage};
 use crate::cpus::IdleMeter;
-use crate::{Guest, Move, priority};
+use crate::{Guest, Move, priority, sample};
 
 /// Threads that allocate memory before pages arrive, and map final pages before the guest faults on
 /// them.
@@ -129,6 +130,14 @@ impl Arrival {
         if self.stage.is_whole() {
             self.machine.with(|destination| destination.handle(Input::Whole, Instant::now()));
         }
+    }
+
+    /// The checksums of staged pages, or none if the question makes no sense.
+    pub fn checksums(&self, pages: &[Page]) -> Result<Vec<u32>, decant_memory::Error> {
+        let is_sound = pages.len() <= MAX_SAMPLE_PAGES
+            && pages.iter().all(|&page| page < self.stage.all().end)
+            && self.paused_at.get().is_none();
+        sample::checksums(&self.stage.memory().ram, if is_sound { pages } else { &[] })
     }
 
     /// The source has paused the guest.
@@ -333,6 +342,11 @@ impl Arrival {
                     continue;
                 };
                 self.waits.lock().begin(last, Instant::now());
+                // A guest with pages of 1 GiB finishes in precopy, so the push is bringing what is missing.
+                // Fetches would ask for the clean pages too, which their list has yet to make final.
+                if granule.len() > CHUNK_PAGES {
+                    continue;
+                }
                 let fetches = self.fetches.lock().on_fault(granule, &missing);
                 // With no session the faulting thread waits. A new session wakes it, and it faults
                 // again.

@@ -174,6 +174,10 @@ impl Incoming {
         match (&message, self.arrival()) {
             (ToDestination::Allocate(_), _) if message == ToDestination::padding() => {}
             (ToDestination::Allocate(spans), Some(arrival)) => arrival.allocate_ahead(spans),
+            (ToDestination::Sample(pages), Some(arrival)) => match arrival.checksums(pages) {
+                Ok(checksums) => sender.tell(&ToSource::Checksums(checksums)),
+                Err(error) => arrival.fail(error),
+            },
             // A source that gives up must not kill a guest whose last page has just been placed.
             (ToDestination::Step(..), Some(arrival)) => arrival.report_if_whole(),
             (&ToDestination::Claim(claim), _) => self.link.on_claim(

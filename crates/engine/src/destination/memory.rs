@@ -59,7 +59,7 @@ impl GuestMemory {
         (granule, granule.without(self.finals.runs(granule)).collect())
     }
 
-    /// What to publish for final pages of one chunk. The guest sees a hugetlbfs page whole or not at
+    /// What to publish for final pages of one granule. The guest sees a hugetlbfs page whole or not at
     /// all, so it is left to whoever makes the last of its pages final.
     fn publishable(&self, span: Span) -> Option<Span> {
         match self.view.granule(span.start) {
@@ -131,9 +131,13 @@ impl Memory for GuestMemory {
             return self.view.publish_all(spans);
         }
         let chunks = spans.iter().flat_map(|span| span.split(CHUNK_PAGES));
-        let mut ready: Vec<_> = chunks.filter_map(|span| self.publishable(span)).collect();
-        ready.dedup();
-        self.view.publish_all(&ready)
+        let mut widened = Vec::from_iter(chunks.map(|span| match self.view.granule(span.start) {
+            granule if granule.len() == 1 => span,
+            granule => granule,
+        }));
+        widened.dedup();
+        let ready = widened.into_iter().filter_map(|span| self.publishable(span));
+        self.view.publish_all(&Vec::from_iter(ready))
     }
 
     fn publish_faulted(&self, page: Page) -> Result<(), MemoryError> {

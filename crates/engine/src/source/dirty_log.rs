@@ -1,4 +1,5 @@
-//! Dirty page tracking on the source, by userfaultfd write-protection. It is thread-safe.
+//! Dirty page tracking on the source, by userfaultfd write-protection or by [the VMM's own log](WriteLog),
+//! which then stands in for the page tables below. It is thread-safe.
 //!
 //! A chunk is *armed* (`UFFDIO_WRITEPROTECT`) only just before its first read, so hot memory keeps
 //! its huge mappings, and costs the guest no fault, until the cold memory has gone. A chunk that is
@@ -31,17 +32,19 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use decant_core::timeout::TICK;
-use decant_memory::{Coarse, DiscardLog, Error as MemoryError, Ram, Tracker, Usage};
+use decant_memory::{
+    Coarse, DiscardLog, Doubt, Error as MemoryError, Ram, Tracker, Usage, WriteLog,
+};
 use decant_protocol::backlog::DiskTicket;
 use decant_protocol::delta::Key;
-use decant_protocol::{CHUNK_PAGES, PageSet, Round, Span};
+use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
 use decant_sabotage::Sabotage;
 use decant_threads::spawn_scoped;
 use parking_lot::Mutex;
 
 use super::comparer::Comparer;
 use super::disk_barrier::DiskBarrier;
-use crate::{Error, Guest, stand_in};
+use crate::{Error, Guest, sample, stand_in};
 
 /// A scan of all memory uses up to `WALKERS` threads, each with a multiple of `WALK_PAGES` (1 GiB).
 const WALKERS: u32 = 8;
@@ -54,6 +57,8 @@ pub struct DirtyLog {
     pub disks: DiskBarrier,
     pub discards: DiscardLog,
     tracker: Tracker,
+    /// It is used only from [`Self::choose_tracker`] on, if then.
+    vmms_log: Option<Arc<dyn WriteLog>>,
     ram: Ram,
     /// Whether each chunk has been write-protected.
     is_armed: Vec<AtomicBool>,
@@ -106,7 +111,46 @@ impl DirtyLog {
         }
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
         let (was_hole, comparer, advice) = Default::default();
-        Ok(Self { disks, discards, tracker, ram, is_armed, was_hole, comparer, advice })
+        let vmms_log = guest.vmm.write_log();
+        Ok(Self { disks, discards, tracker, vmms_log, ram, is_armed, was_hole, comparer, advice })
+    }
+
+    /// Takes up the VMM's own log, if it has one and the destination can [check](super::audit) it. Call it
+    /// before any chunk is armed.
+    pub fn choose_tracker(&self, can_audit: bool) -> Result<(), Error> {
+        match &self.vmms_log {
+            Some(log) if can_audit => {
+                self.tracker.use_log(log.clone())?;
+                self.discards.on_balloon_stopped();
+                tracing::info!("QEMU's own dirty log tracks the guest");
+                Ok(())
+            }
+            Some(log) if log.why_needed().is_some() => Err(self.distrust(Doubt::Unchecked)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn uses_vmms_log(&self) -> bool {
+        self.tracker.uses_log()
+    }
+
+    /// Every scan that needs that log fails from now on.
+    pub fn stop_vmms_log(&self) {
+        self.vmms_log.iter().for_each(|log| log.stop());
+    }
+
+    /// Tells the VMM of the doubt, and gives the error that ends the move.
+    pub fn distrust(&self, doubt: Doubt) -> Error {
+        self.vmms_log.iter().for_each(|log| log.distrust(doubt));
+        Error::Doubt(doubt)
+    }
+
+    pub fn all(&self) -> Span {
+        self.ram.all()
+    }
+
+    pub fn checksums(&self, pages: &[Page]) -> Result<Vec<u32>, MemoryError> {
+        sample::checksums(&self.ram, pages)
     }
 
     /// Precopy will send these pages as holes, unless they are found dirty.
@@ -147,9 +191,10 @@ impl DirtyLog {
         }
     }
 
-    /// The dirty pages of `span`, which is whole chunks, in no order. It clears no dirty bit, so it
-    /// causes the guest no faults.
+    /// The dirty pages of `span`, which is whole chunks, in no order. It clears no dirty bit. The guest
+    /// must be paused and saved.
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, MemoryError> {
+        self.tracker.settle()?;
         let (mut dirty, suspects) = self.find_dirty(span, Ram::data_in)?;
         dirty.extend(self.compare(&suspects)?);
         Ok(dirty)
@@ -178,6 +223,7 @@ impl DirtyLog {
 
     /// Like [`Self::dirty`], for all memory and on several threads, but it only samples the suspects.
     pub fn peek(&self) -> Result<Peek, MemoryError> {
+        self.tracker.refresh()?;
         let all = self.ram.all();
         let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
         let first = parts.next();
@@ -239,7 +285,9 @@ impl DirtyLog {
             dirty.iter().for_each(|&span| comparer.on_queued(span, round));
         }
         self.discards.watch(&self.ram, &dirty)?;
-        let ticket = if dirty.is_empty() { DiskTicket::default() } else { self.disks.request() };
+        // A VMM's own log notes a disk's read when that ends.
+        let may_read = dirty.is_empty() || self.uses_vmms_log();
+        let ticket = if may_read { DiskTicket::default() } else { self.disks.request() };
         Ok((dirty, ticket))
     }
 

@@ -9,6 +9,7 @@
 //! [`decant_core::source::Source`] decides, and the [`runner`] carries out what it decides.
 //! ARCHITECTURE.md lists the threads, and the order of the locks.
 
+mod audit;
 pub mod blocks;
 mod buffer_pool;
 mod codec_choice;

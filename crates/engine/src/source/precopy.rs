@@ -168,7 +168,8 @@ pub fn run(
         chunks.map(|chunk| Planned { chunk, pages: chunk.len() - holes.count(chunk) }).collect();
     // With postcopy forced, no round follows in which to go over to pages. With it forbidden, one write
     // to a chunk that is protected whole would put its comparison in the pause, beyond the forecast.
-    let may_compare = this.attempt().parameters.postcopy == Postcopy::Auto;
+    let may_compare =
+        this.attempt().parameters.postcopy == Postcopy::Auto && !outbox.dirty_log().uses_vmms_log();
     if may_compare {
         outbox.dirty_log().allow_comparing(key);
     }
@@ -219,6 +220,9 @@ pub fn run(
     // Do not pause the guest until the batches in flight are acknowledged, which shows that the
     // link works.
     while !outbox.await_acks(Duration::ZERO) {}
+    if outbox.dirty_log().uses_vmms_log() {
+        outbox.audit.ask(outbox.dirty_log(), &outbox.unsent(), machine);
+    }
     // With postcopy forbidden that came before the forecast, which a wait would now falsify.
     let may_postcopy =
         this.parameters().postcopy != Postcopy::Never || this.is_postcopy_requested();
@@ -227,6 +231,7 @@ pub fn run(
         machine.await_empty_sockets(flow.min_rtt(), &mut StuckSockets::new());
     }
     flow.await_drained_link();
+    outbox.audit.await_answer(machine, || outbox.is_closed())?;
     if checked_at.elapsed() > DISK_CHECK_LIFE {
         outbox.dirty_log().disks.check_before_pause()?;
     }

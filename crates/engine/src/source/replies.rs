@@ -108,6 +108,11 @@ impl Replies {
                 let pages = dialer.deltas.expect_copies(&spans);
                 dialer.this.stats(|stats| stats.resumed_bytes = pages * PAGE_BYTES as u64);
             }
+            Some(PageEvent::Checksums(checksums)) => {
+                if let Some(outbox) = outbox {
+                    outbox.audit.on_answer(checksums);
+                }
+            }
             Some(PageEvent::Rtt(rtt, advice, grant)) => {
                 dialer.flow.on_pong(rtt, advice, grant, features.contains(RESERVATIONS))
             }

@@ -15,6 +15,7 @@ use decant_core::{Carrier, Cause};
 use decant_hold::Point;
 use decant_protocol::handover::source::Step as Source;
 use decant_protocol::handshake::Lane;
+use decant_protocol::message::PAGE_SAMPLE;
 use decant_protocol::{StreamId, delta};
 use decant_threads::{NoThread, Queue, Reserved};
 use decant_vmm::Invitation;
@@ -425,6 +426,7 @@ impl Runner {
     fn start_precopy(&mut self) {
         let session = self.session();
         let (control, has_deltas) = (session.control(), session.has_feature(delta::FEATURE));
+        let can_audit = session.has_feature(PAGE_SAMPLE);
         let (dialer, outbox) = (self.dialer.clone(), self.outbox().clone());
         let (machine, throttle, guest) =
             (self.machine.clone(), self.throttle.clone(), self.guest());
@@ -455,7 +457,9 @@ impl Runner {
                 let guest = (suspension, mirror.as_ref());
                 precopy::run(&dialer, &outbox, &machine, control, &throttle, deltas, guest)
             };
-            match Mirror::start(&dialer, &guest.vmm, invitation).and_then(run) {
+            let chosen = outbox.dirty_log().choose_tracker(can_audit);
+            match chosen.and_then(|()| Mirror::start(&dialer, &guest.vmm, invitation)).and_then(run)
+            {
                 Ok(reason) => {
                     this.stats(|stats| stats.switchover_reason = Some(reason));
                     report(Event::Converged);
@@ -503,7 +507,8 @@ impl Runner {
             throttle.end();
             let save = || Ok(guest.vmm.save()?);
             let state = paused.map_err(Error::from).and_then(|()| match outbox {
-                Some(outbox) => outbox.reader.freeze(epoch, save),
+                Some(outbox) => (outbox.reader.freeze(epoch, save))
+                    .and_then(|state| outbox.audit.check(outbox.dirty_log()).map(|()| state)),
                 None => save(),
             });
             report(Event::Input(Input::Paused(state.map_err(|error| guest.cause_of(error)))))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use decant_engine::Guest;
-use decant_memory::{Mapping, PAGE_BYTES, create_userfaultfd};
+use decant_memory::{Mapping, PAGE_BYTES, WriteLog, create_userfaultfd};
 use decant_protocol::{Page, Span};
 use decant_vmm::{Attachment, Error, RamLayout, Region, Relay, Service, Throttle, Vmm};
 use parking_lot::Mutex;
@@ -65,6 +65,8 @@ pub struct Puppet {
     pub is_suspended: AtomicBool,
     /// What it does each time that pages have been protected, before they are read.
     pub on_protect: Mutex<Option<Hook>>,
+    /// Its VMM's own dirty log.
+    pub log: Mutex<Option<Arc<dyn WriteLog>>>,
     /// The relay of its latest move away.
     pub relay: Mutex<Option<Arc<dyn Relay>>>,
 }
@@ -127,6 +129,7 @@ impl Puppet {
             was_resumed: false.into(),
             is_suspended: false.into(),
             on_protect: None.into(),
+            log: None.into(),
             relay: None.into(),
         })
     }
@@ -145,6 +148,11 @@ impl Puppet {
             }
         }
         panic!("page {page} is outside the guest")
+    }
+
+    pub fn address_of(&self, page: Page) -> u64 {
+        let (mapping, _, start) = self.locate(page);
+        mapping.address() + start as u64
     }
 
     pub fn store(&self, page: Page, offset: usize, bytes: &[u8]) {
@@ -306,6 +314,10 @@ impl Vmm for Puppet {
 
     fn await_device_writes(&self) -> Result<(), Error> {
         self.on_protect.lock().as_ref().map_or(Ok(()), |hook| hook(self))
+    }
+
+    fn write_log(&self) -> Option<Arc<dyn WriteLog>> {
+        self.log.lock().clone()
     }
 
     fn throttle(&self, _: u8) -> Result<Throttle, Error> {

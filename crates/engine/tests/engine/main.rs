@@ -41,3 +41,4 @@ mod threads;
 mod tracking;
 mod wiretap;
 mod write_back;
+mod write_log;

@@ -38,6 +38,7 @@ cases! {
     under_apparmor_qemus_stream_moves_a_domain_and_its_disk: "stream",
     under_apparmor_a_local_overlay_is_mirrored: "local",
     under_apparmor_a_network_disk_moves: "network",
+    under_apparmor_a_domain_outlives_its_loader_and_moves_by_qemus_log: "log",
 }
 
 cases! {
@@ -46,5 +47,6 @@ cases! {
     under_selinux_qemus_stream_moves_a_domain_and_its_disk: "stream",
     under_selinux_a_local_overlay_is_mirrored: "local",
     under_selinux_a_network_disk_moves: "network",
+    under_selinux_a_domain_outlives_its_loader_and_moves_by_qemus_log: "log",
     under_selinux_a_missing_module_and_a_shared_disk_with_labels_are_named: "refusals",
 }

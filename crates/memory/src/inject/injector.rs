@@ -6,17 +6,22 @@ use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, parent_id};
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, Signal};
 use rustix::process::{getppid, pidfd_getfd, pidfd_open, set_parent_process_death_signal};
 
+use super::library::load_library;
 use super::{await_turn, find_userfaultfd, inject_userfaultfd, refused};
 use crate::Error;
 
 /// The environment variable of an injector: its agent's pid, and the number there of the VMM's pidfd.
 const ORDERS: &str = "DECANT_INJECT";
+
+/// Set for an injector that is to load this library, and not to inject a userfaultfd.
+const LIBRARY: &str = "DECANT_INJECT_LIBRARY";
 
 /// The kernel kills an injector after so many seconds, even if it is frozen too. That is longer than
 /// its search for a sleeping thread may take.
@@ -40,22 +45,38 @@ pub fn inject(
     if let Some(found) = find_userfaultfd(process)? {
         return Ok(found);
     }
-    let said = run_injector(arguments, process, detach).map_err(refused("start an injector"))?;
-    find_userfaultfd(process)?.ok_or(Error::Injector(said))
+    let said =
+        run_injector(arguments, (process, None), detach).map_err(refused("start an injector"))?;
+    find_userfaultfd(process)?
+        .ok_or(Error::Injector(said.unwrap_or("the injector has done nothing".into())))
+}
+
+/// Has a QEMU begin to load `library`, in the same way. Only the library can tell that it has.
+pub fn load(
+    process: BorrowedFd,
+    library: &Path,
+    detach: impl FnOnce(u32) -> io::Result<()>,
+) -> Result<(), Error> {
+    let _turn = await_turn(process)?;
+    let Some(arguments) = ARGUMENTS.get() else { return load_library(process, library) };
+    let said = run_injector(arguments, (process, Some(library)), detach);
+    let said = said.map_err(|cause| Error::Loading { step: "start an injector", cause })?;
+    said.map_or(Ok(()), |why| Err(Error::Injector(why)))
 }
 
 /// Gives the reason for a failure, should the injector have failed.
 fn run_injector(
     arguments: &[OsString],
-    process: BorrowedFd,
+    (process, library): (BorrowedFd, Option<&Path>),
     detach: impl FnOnce(u32) -> io::Result<()>,
-) -> io::Result<String> {
+) -> io::Result<Option<String>> {
     let (mut socket, theirs) = UnixStream::pair()?;
     let mut child = Command::new("/proc/self/exe")
         .arg0("decant")
         .args(arguments)
         .process_group(0)
         .env(ORDERS, format!("{} {}", std::process::id(), process.as_raw_fd()))
+        .envs(library.map(|path| (LIBRARY, path)))
         .stdin(OwnedFd::from(theirs))
         .stdout(Stdio::null())
         .spawn()?;
@@ -65,7 +86,8 @@ fn run_injector(
         .and_then(|()| socket.read_to_string(&mut said));
     drop(socket);
     let status = child.wait()?;
-    Ok(if heard? == 0 { format!("the injector has ended ({status})") } else { said })
+    let ended = (!status.success()).then(|| format!("the injector has ended ({status})"));
+    Ok(if heard? == 0 { ended } else { Some(said) })
 }
 
 /// An injector's whole life. `None` if this process is no injector.
@@ -84,8 +106,12 @@ fn run(agent: u32, pidfd: i32) -> io::Result<()> {
     let parent = pidfd_open(parent, PidfdFlags::empty())?;
     let process = pidfd_getfd(parent, pidfd, PidfdGetfdFlags::empty())?;
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let work = || match std::env::var_os(LIBRARY) {
+        Some(library) => load_library(process.as_fd(), library.as_ref()),
+        None => inject_userfaultfd(process.as_fd()).map(drop),
+    };
     if socket.read(&mut [0])? == 1
-        && let Err(error) = inject_userfaultfd(process.as_fd())
+        && let Err(error) = work()
     {
         write!(socket, "{error}")?;
     }

@@ -22,6 +22,7 @@
 )]
 
 pub mod injector;
+mod library;
 mod ptrace;
 mod seccomp;
 mod sigframe;
@@ -102,15 +103,19 @@ pub fn inject_userfaultfd(process: BorrowedFd) -> Result<OwnedFd, Error> {
     }
     let (process, device) = (Process::new(process).map_err(refused("find it"))?, open_device()?);
     let device = svirt::label_for(&process, device).map_err(refused("label /dev/userfaultfd"))?;
-    let (userfaultfd, filtered) = tracee::borrow_thread(&process, |thread| {
-        let mut temporary = Vec::new();
-        let created = create(&process, thread, device.as_fd(), &mut temporary);
-        for number in temporary {
-            // If this fails, the VMM keeps a descriptor that nothing uses.
-            _ = thread.call(libc::SYS_close, [number]);
-        }
-        created
-    })?;
+    let (userfaultfd, filtered) = tracee::borrow_thread(
+        &process,
+        |_, _| true,
+        |thread| {
+            let mut temporary = Vec::new();
+            let created = create(&process, thread, device.as_fd(), &mut temporary);
+            for number in temporary {
+                // If this fails, the VMM keeps a descriptor that nothing uses.
+                _ = thread.call(libc::SYS_close, [number]);
+            }
+            created
+        },
+    )?;
     // Only now, since a log that waits would keep the thread stopped.
     if let Err(error) = filtered {
         tracing::warn!(

@@ -41,16 +41,22 @@ pub struct Tracee<'a> {
     /// The thread's own registers, about to restart the call that it slept in.
     saved: Registers,
     frame: sigframe::Placement,
+    /// It is to [restore itself](Self::leave_in).
+    is_left: bool,
 }
+
+/// Whether a thread will do that sleeps in this system call, with these first arguments.
+pub type Suits = fn(i64, [u64; 3]) -> bool;
 
 /// Stops a sleeping thread of `process` for `work`.
 pub fn borrow_thread<T: Send>(
     process: &Process,
+    suits: Suits,
     work: impl FnOnce(&mut Tracee) -> Result<T, Error> + Send,
 ) -> Result<T, Error> {
     let trace = || {
         let gadgets = Gadgets::find(process).map_err(refused("find its system call stubs"))?;
-        let (thread, registers) = stop_a_sleeper(process).map_err(refused("trace it"))?;
+        let (thread, registers) = stop_a_sleeper(process, suits).map_err(refused("trace it"))?;
         let mut tracee = Tracee::prepare(process, thread, registers, gadgets)?;
         let outcome = work(&mut tracee);
         // After an error the thread restores itself.
@@ -95,7 +101,15 @@ impl<'a> Tracee<'a> {
             let (mask, xsave) = (thread.signal_mask()?, thread.xsave()?);
             let (frame, bytes) = sigframe::build(&saved, mask, xsave, gadgets.sigreturn)?;
             process.write(frame.start, &bytes)?;
-            let this = Self { process, thread, gadget: gadgets.syscall_ret, filters, saved, frame };
+            let this = Self {
+                process,
+                thread,
+                gadget: gadgets.syscall_ret,
+                filters,
+                saved,
+                frame,
+                is_left: false,
+            };
             // In this order: from the first on, it would restore its mask too.
             this.thread.set_registers(&this.registers_for(libc::SYS_rt_sigprocmask, NO_CHANGE))?;
             this.thread.block_signals()?;
@@ -118,6 +132,15 @@ impl<'a> Tracee<'a> {
             }
             result => Ok(result),
         }
+    }
+
+    /// Has the thread call `function` once it is let go, and then restore itself. No call may follow this.
+    pub fn leave_in(&mut self, function: u64, [first, second]: [u64; 2]) -> io::Result<()> {
+        // The frame begins with a return address, and is aligned as a function expects its stack to be.
+        let registers = Registers { rip: function, ..self.registers_for(0, [first, second, 0, 0]) };
+        self.thread.set_registers(&registers)?;
+        self.is_left = true;
+        Ok(())
     }
 
     /// Whether the filters that it had when it was stopped allow that call.
@@ -147,16 +170,18 @@ impl<'a> Tracee<'a> {
     }
 
     fn restore(mut self) -> io::Result<()> {
-        // By a call of its own, since `PTRACE_SETSIGMASK` would not have it look for pending signals.
-        let set_mask = [libc::SIG_SETMASK as u64, self.frame.signal_mask, 0, 8];
-        self.call(libc::SYS_rt_sigprocmask, set_mask)?;
-        self.thread.set_registers(&self.saved)?;
+        if !self.is_left {
+            // By a call of its own, since `PTRACE_SETSIGMASK` would not have it look for pending signals.
+            let set_mask = [libc::SIG_SETMASK as u64, self.frame.signal_mask, 0, 8];
+            self.call(libc::SYS_rt_sigprocmask, set_mask)?;
+            self.thread.set_registers(&self.saved)?;
+        }
         Ok(self.thread.detach()?)
     }
 }
 
 /// glibc has under 2 MiB of code, and the process can give that name to a mapping of any size.
-const MAX_LIBRARY_BYTES: u64 = 8 << 20;
+pub const MAX_LIBRARY_BYTES: u64 = 8 << 20;
 
 /// Two stubs of the process's C library.
 #[derive(Clone, Copy)]
@@ -185,7 +210,7 @@ impl Gadgets {
 
 /// Stops a thread in a call that it can restart. Prefers the oldest but the main one: in QEMU that
 /// is `call_rcu`, which nearly always sleeps and which nothing waits for.
-fn stop_a_sleeper(process: &Process) -> io::Result<(Thread, Registers)> {
+fn stop_a_sleeper(process: &Process, suits: Suits) -> io::Result<(Thread, Registers)> {
     let (deadline, tasks) = (Instant::now() + TIMEOUT, format!("/proc/{}/task", process.pid()));
     while Instant::now() < deadline {
         let names = fs::read_dir(&tasks)?.flatten().map(|entry| entry.file_name());
@@ -194,10 +219,9 @@ fn stop_a_sleeper(process: &Process) -> io::Result<(Thread, Registers)> {
         for id in threads {
             let is_asleep = || match fs::read_to_string(format!("{tasks}/{id}/syscall")) {
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(error),
-                call => {
-                    let number = call.ok().and_then(|it| it.split(' ').next()?.parse().ok());
-                    Ok(number.is_some_and(|number| SLEEPS.contains(&number)))
-                }
+                call => Ok(call.ok().as_deref().and_then(parse_call).is_some_and(
+                    |(number, arguments)| SLEEPS.contains(&number) && suits(number, arguments),
+                )),
             };
             if !is_asleep()? {
                 continue;
@@ -205,11 +229,23 @@ fn stop_a_sleeper(process: &Process) -> io::Result<(Thread, Registers)> {
             let thread = Thread::seize(id)?;
             // Its id cannot go to another thread now, but it may have done so before.
             fs::metadata(format!("{tasks}/{id}")).and_then(|_| process.check())?;
-            if let Some(registers) = thread.stop_if_asleep()? {
-                return Ok((thread, registers));
+            match thread.stop_if_asleep()? {
+                Some(at) if suits(at.orig_rax as i64, [at.rdi, at.rsi, at.rdx]) => {
+                    return Ok((thread, at));
+                }
+                Some(_) => thread.detach()?,
+                None => {}
             }
         }
         thread::sleep(Duration::from_millis(1));
     }
     Err(io::Error::other("none of its threads is ever idle"))
+}
+
+/// Reads `/proc/PID/task/TID/syscall`.
+fn parse_call(text: &str) -> Option<(i64, [u64; 3])> {
+    let mut words = text.split(' ');
+    let number = words.next()?.parse().ok()?;
+    let mut argument = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
+    Some((number, [argument()?, argument()?, argument()?]))
 }

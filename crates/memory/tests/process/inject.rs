@@ -203,6 +203,28 @@ fn a_sandboxed_qemu_runs_on_whenever_the_agent_is_killed() {
     assert_eq!(qemu.ask(&ask), r#"{"return": {}}"#);
 }
 
+#[test]
+fn a_sandboxed_qemu_loads_a_library_whole_or_not_at_all_whenever_the_agent_is_killed() {
+    if !is_agent() {
+        kill_a_loader_at_every_step(&mut Victim::qemu());
+    }
+}
+
+fn kill_a_loader_at_every_step(qemu: &mut Victim) {
+    for step in 0.. {
+        let (was_killed, library) = qemu.kill_a_loader_at(step);
+        // The borrowed thread is back at its own work, so it has left `dlopen`.
+        assert_calls_rcu(qemu);
+        assert!(qemu.ask(r#"{"execute": "query-status"}"#).contains(r#""running": true"#));
+        let maps = fs::read_to_string(format!("/proc/{}/maps", qemu.pid())).unwrap();
+        let is_mapped = maps.lines().any(|line| line.ends_with(library.to_str().unwrap()));
+        assert_eq!(library.with_extension("loaded").exists(), is_mapped, "at step {step}");
+        if !was_killed {
+            return assert!(is_mapped && step > 16, "{step} steps");
+        }
+    }
+}
+
 /// Each thread has one filter besides QEMU's own.
 fn assert_is_filtered(qemu: &Victim) {
     let threads = fs::read_dir(format!("/proc/{}/task", qemu.pid())).unwrap();

@@ -2,10 +2,11 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use decant_memory::injector;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
@@ -89,9 +90,7 @@ impl Victim {
     /// Runs the calling test again as [the agent](is_agent), which is killed at `step`. Says whether
     /// it was, or had finished by then.
     pub fn kill_an_agent_at(&self, step: u32) -> bool {
-        let output = self.agent(step).output().unwrap();
-        assert!(output.status.success() || output.status.signal() == Some(9), "{output:?}");
-        !output.status.success()
+        was_killed(&mut self.agent(step))
     }
 
     /// The same, but the agent has an injector, and is only stopped, perhaps with that.
@@ -103,6 +102,16 @@ impl Victim {
             .unwrap()
     }
 
+    /// Like [`Self::kill_an_agent_at`], for an agent that loads a new library. Gives that too. Its
+    /// constructor makes a file of the same name, with the extension `loaded`.
+    pub fn kill_a_loader_at(&self, step: u32) -> (bool, PathBuf) {
+        fs::set_permissions(&self.home, fs::Permissions::from_mode(0o777)).unwrap();
+        let built = compile(&self.home, "marker", include_str!("marker.c"), &["-shared", "-fPIC"]);
+        let library = built.with_file_name(step.to_string());
+        fs::copy(built, &library).unwrap();
+        (was_killed(self.agent(step).env("LIBRARY", &library)), library)
+    }
+
     fn agent(&self, step: u32) -> Command {
         let killer = compile(&self.home, "killer", include_str!("killer.c"), &["-shared", "-fPIC"]);
         let mut agent = Command::new(env::current_exe().unwrap());
@@ -112,6 +121,12 @@ impl Victim {
     }
 }
 
+fn was_killed(agent: &mut Command) -> bool {
+    let output = agent.output().unwrap();
+    assert!(output.status.success() || output.status.signal() == Some(9), "{output:?}");
+    !output.status.success()
+}
+
 /// In the agent's process, it injects and returns true.
 pub fn is_agent() -> bool {
     let Ok(victim) = env::var("VICTIM") else { return false };
@@ -119,9 +134,12 @@ pub fn is_agent() -> bool {
     if env::var_os("ONLY_FREEZE").is_some() {
         injector::start_with(&["--exact", thread::current().name().unwrap()]);
     }
-    match injector::run_if_asked() {
-        Some(outcome) => outcome.unwrap(),
-        None => drop(injector::inject(victim.unwrap().as_fd(), |_| Ok(())).unwrap()),
+    match (injector::run_if_asked(), env::var_os("LIBRARY")) {
+        (Some(outcome), _) => outcome.unwrap(),
+        (None, Some(library)) => {
+            injector::load(victim.unwrap().as_fd(), library.as_ref(), |_| Ok(())).unwrap()
+        }
+        (None, None) => drop(injector::inject(victim.unwrap().as_fd(), |_| Ok(())).unwrap()),
     }
     true
 }
@@ -136,7 +154,7 @@ impl Drop for Victim {
 fn compile(home: &TempDir, name: &str, source: &str, flags: &[&str]) -> PathBuf {
     let output = home.path().join(name);
     if !output.exists() {
-        std::fs::write(output.with_extension("c"), source).unwrap();
+        fs::write(output.with_extension("c"), source).unwrap();
         let mut cc = Command::new("cc");
         cc.args(["-O2", "-std=gnu2x"]).args(flags).arg(output.with_extension("c"));
         assert!(cc.arg("-o").arg(&output).status().unwrap().success());
