@@ -68,9 +68,7 @@ pub enum Error {
     #[error("the migration has ended")]
     Ended,
     /// A mirror's write that the relay had answered has not reached the copy, for this reason.
-    #[error(
-        "a copy failed: {0}; check the link, and the destination's QEMU, its storage and its space"
-    )]
+    #[error("a copy failed: {0}; check the link, and the destination's storage and its space")]
     CopyFailed(String),
     /// The handshake failed.
     #[error(transparent)]

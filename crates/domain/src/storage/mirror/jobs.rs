@@ -102,6 +102,7 @@ impl Starter {
     /// Starts a job on each disk's node.
     pub fn start_jobs(&mut self, sources: &[(String, Manner)]) -> Result<(), String> {
         let confinement = Confinement::of_host(&mut self.monitor).map_err(|it| it.to_string())?;
+        self.relay.answer_writes_early();
         // The socket goes when this returns, so QEMU cannot reconnect after a cut.
         let sockets = Sockets::listen(&[Service::Nbd], (&self.qemu, confinement), &*self.relay)
             .map_err(|error| error.to_string())?;

@@ -90,6 +90,10 @@ impl Successor for Starter {
             signs.is_held &= job.is_held;
             signs.copied_bytes += job.copied;
         }
+        // A job that is held has no request in flight, but the relay has answered some that still are.
+        if signs.is_held {
+            self.relay.settle().map_err(|error| SeedError::Mirror(error.to_string()))?;
+        }
         Ok(signs)
     }
 
