@@ -63,3 +63,17 @@ Neither of the two long waits is gone. In a later trace Prepare took 388 ms of t
 Even both savings would leave about 1.23 of the 1.315 in that trace, so an aim of 1.12 also needs fewer bytes.
 
 Track the source's RAM beside Prepare. Compare the hot guest's chunks further ahead of its sending, so that its late rounds fill the link. End a trial early once its sender is plainly the limit.
+
+## Big domains as fillers
+
+We took the gap before the first big domain for a wait on the probes. So a big domain was let go as soon as its own path looked fast (branch `trial-big-fillers`). Three runs each, in turn, on a quiet Zen 3:
+
+| | mixed memory, 16 cores: ratio | real memory, 8 cores: ratio | the hot guest's rounds; GB |
+| --- | --- | --- | --- |
+| It waits for every probe | 0.775, 0.790, 0.797 | 1.19, 1.00, 0.98 | 9, 5, 5; 9.2, 6.4, 6.5 |
+| It does not | 0.780, 0.782, 0.780 | 1.06, 1.01, 1.18 | 6, 6, 10; 7.2, 6.7, 9.8 |
+
+**It gains nothing, and was left out.** No timeline of the six had the gap any more: the link never fell below a fifth, and the source's cores were 60% busy or more throughout.
+
+The runs show instead what makes real memory slow. **The hot guest needs either 5 to 6 rounds, or 9 to 10.** In the second case it sends 3 GB more, the drain takes 1.5 s longer, and the guest loses 0.7 to 0.8 s of work in place of 0.4 to 0.5.
+In its later rounds the source's cores are 95% busy and the link 45 to 80%, so the cores' rate is hardly above the guest's.
