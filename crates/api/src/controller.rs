@@ -179,6 +179,9 @@ pub struct DrainPlan {
     /// The domains that are shut off, and would stay defined on the host.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub shut_off: Vec<String>,
+    /// The data of local disks that the moves would copy, since no seed has it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disk_bytes: u64,
 }
 
 /// Gathers the spare memory that is scattered over the hosts onto a few, by emptying those.

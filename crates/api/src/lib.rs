@@ -10,6 +10,7 @@ pub mod exposure;
 pub mod lists;
 mod migration;
 pub mod overview;
+pub mod preparation;
 mod problem;
 pub mod proxy;
 mod rack;

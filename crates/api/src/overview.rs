@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::controller::Blocker;
+use crate::preparation::Preparation;
 use crate::rebalance::Rebalance;
 use crate::rollout::Rollout;
 use crate::{Failure, Migration, MigrationEngine, MigrationId, Phase, VmOutcome, VmState};
@@ -24,6 +25,9 @@ pub struct Overview {
     /// The latest rebalance.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rebalance: Option<Rebalance>,
+    /// The latest preparation. It lists no seed that is queued or fresh.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preparation: Option<Preparation>,
 }
 
 /// A host in brief.

@@ -432,13 +432,22 @@ pub struct DryRun {
     pub link_rate: u64,
     /// How long a host takes to patch and reboot.
     pub patch_ms: u64,
+    /// Local disks are first copied ahead on these terms. With `null`, the seeds count as they are now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preparation: Option<crate::preparation::Terms>,
 }
 
-/// How a rollout would go if nothing failed and every VM's memory crossed the link once.
+/// How a rollout would go if nothing failed, and every VM's memory and local disks crossed the link once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Forecast {
     /// From the start until the last host that can be patched is back.
     pub duration_ms: u64,
+    /// What copying the local disks ahead takes before that, if the dry run asked for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preparing_ms: Option<u64>,
+    /// The data of local disks that the moves copy, since no seed has it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disk_bytes: u64,
     /// The most hosts out at once.
     pub peak_unavailable: usize,
     /// The host whose memory a move fills most, at that moment.
@@ -494,7 +503,7 @@ pub enum DryRunProgress {
         total: usize,
     },
     /// The result.
-    Done(Forecast),
+    Done(Box<Forecast>),
     /// Why there is no result.
     Failed(crate::Problem),
 }

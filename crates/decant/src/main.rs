@@ -19,7 +19,9 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use decant_fleet::controller::{Config, Controller, post_hook_ends};
 
-use commands::{certs, events, host, migration, rebalance, report, rollout, store, vm};
+use commands::{
+    certs, events, host, migration, preparation, rebalance, report, rollout, store, vm,
+};
 use error::Error;
 use session::SessionArgs;
 
@@ -63,6 +65,9 @@ enum Command {
     /// Patch a fleet, host by host
     #[command(subcommand)]
     Rollout(rollout::Command),
+    /// Follow or cancel the copying of local disks ahead of a drain or a rollout
+    #[command(subcommand)]
+    Preparation(preparation::Command),
     /// Send VMs back to where they were, or spread them evenly
     #[command(subcommand)]
     Rebalance(rebalance::Command),
@@ -188,6 +193,7 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
         Command::Vm(command) => command.run(&session).await,
         Command::Migration(command) => command.run(&session.open()?).await,
         Command::Rollout(command) => command.run(&session.open()?).await,
+        Command::Preparation(command) => command.run(&session.open()?).await,
         Command::Rebalance(command) => command.run(&session.open()?).await,
         Command::Store(command) => command.run(&session).await,
         Command::Report(args) => args.run(&session.open()?).await,

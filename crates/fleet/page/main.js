@@ -3,6 +3,7 @@
 import { showDrain } from "./drain.js";
 import { showFleet } from "./fleet.js";
 import { showMigration, showMigrations } from "./migration.js";
+import { showPreparation } from "./preparation.js";
 import { showRebalance, showReport, showRollouts } from "./report.js";
 import { showRollout } from "./rollout.js";
 import { MAX_ROWS, faint, show } from "./show.js";
@@ -34,6 +35,7 @@ async function refresh() {
   const id = location.hash.slice(1) || overview.migrations[0]?.migration;
   showFleet(overview);
   showRollout(overview);
+  showPreparation(overview);
   showRebalance(overview);
   showMigrations(overview.migrations, id);
   const path = `migrations/${encodeURIComponent(id)}`;

@@ -93,7 +93,7 @@ function terms({ skipped = [], policy: { checks, unmovable, host_steps } }) {
   ];
 }
 
-function meter(name, shares, text) {
+export function meter(name, shares, text) {
   const piece = ([tone, share]) => make("span", { class: tone, style: { width: `${100 * Math.min(1, share)}%` } });
   const bar = make("div", { class: "bar" }, ...shares.map(piece));
   return make("div", { class: "meter" }, make("span", { class: "faint" }, name), bar, make("span", {}, text));

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use decant_api::controller::{AddHost, Drain, DrainPlan, Host, StartDrain, UNKNOWN_DRAIN_ID};
 use decant_api::lists::HostState;
+use decant_api::preparation::PreparationGoal;
 use decant_api::rollout::Unmovable;
 use decant_api::{Migration, MigrationId};
 
+use super::preparation::{self, Prepare};
 use crate::session::{Session, Wait};
 use crate::show::{self, progress::Progress, table};
 use crate::{Error, units};
@@ -70,6 +72,7 @@ pub enum Command {
     /// Cordon a host and move every VM off it; exit code 0 means that it may be rebooted
     #[command(after_help = "Examples:
   decant host drain a --dry-run
+  decant host drain a --prepare --bandwidth 2gbit
   decant host drain a --timeout 30m && ssh a reboot")]
     Drain {
         /// The host
@@ -78,22 +81,24 @@ pub enum Command {
         // Outlasts a block that clears by itself; the gain was not measured. Off because a block
         // may need an operator, and a script would then hang. Use it, with `--timeout`, when room
         // is about to come free. No journal entry discusses it.
-        #[arg(long, conflicts_with = "no_wait")]
+        #[arg(long, conflicts_with_all = ["no_wait", "prepare"])]
         wait_blocked: bool,
         /// The longest that each VM should wait on pages after its pause, or `none` for the shortest drain; by default its own goal
         // `none` is off by default: see `Parameters` in crates/api/src/migration.rs.
-        #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms)]
+        #[arg(long, value_name = "TIME", value_parser = units::parse_limit_ms, conflicts_with = "prepare")]
         max_brownout: Option<u64>,
         /// What to do about domains that cannot move: `block`, or `shut-down` until the host is uncordoned; by default what the drain under way does, or else `block`
         // `shut-down` is off by default: see `Unmovable` in crates/api/src/rollout.rs.
-        #[arg(long, value_name = "POLICY", value_parser = super::rollout::parse_unmovable, conflicts_with = "dry_run")]
+        #[arg(long, value_name = "POLICY", value_parser = super::rollout::parse_unmovable, conflicts_with_all = ["dry_run", "prepare"])]
         unmovable: Option<Unmovable>,
         /// Show where each VM would go, and change nothing; exit code 3 if one has nowhere to
         // Finds what would block the drain before any VM moves; the gain was not measured. Off
         // because it drains nothing. Use it ahead of the maintenance window. See
         // journal/bug-l16-slow-prepare-and-false-promises.md.
-        #[arg(long, conflicts_with_all = ["wait_blocked", "wait", "no_wait", "timeout"])]
+        #[arg(long, conflicts_with_all = ["wait_blocked", "wait", "no_wait", "timeout", "prepare"])]
         dry_run: bool,
+        #[command(flatten)]
+        prepare: Prepare,
         #[command(flatten)]
         wait: Wait,
     },
@@ -142,7 +147,11 @@ impl Command {
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,
             Self::Drain { name, dry_run: true, .. } => return dry_run(session, &name).await,
-            Self::Drain { name, max_brownout, unmovable, wait_blocked, wait, .. } => {
+            Self::Drain { name, max_brownout, unmovable, wait_blocked, prepare, wait, .. } => {
+                if let Some(terms) = prepare.terms() {
+                    return preparation::start(session, PreparationGoal::Drain(name), terms, wait)
+                        .await;
+                }
                 // Only a controller that gives drains an ID knows this key.
                 let keeps_unmovable =
                     unmovable.is_none() && controller.host(&name).await?.drain_id.is_some();
@@ -163,10 +172,16 @@ impl Command {
 
 async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
     let plan = session.controller.drain_plan(name).await?;
-    session.output.result(&plan, |DrainPlan { moves, blockers, refusals, shut_off }| {
-        let moves = show::planned(moves) + &show::refusals(refusals) + &domains(LEFT, shut_off);
-        format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
-    });
+    session.output.result(
+        &plan,
+        |DrainPlan { moves, blockers, refusals, shut_off, disk_bytes }| {
+            let moves = show::planned(moves)
+                + &show::refusals(refusals)
+                + &domains(LEFT, shut_off)
+                + &show::preparation::unseeded(*disk_bytes);
+            format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
+        },
+    );
     match plan.blockers[..] {
         [] => show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
         _ => Err(Error::Blocked(format!("a drain of host {name} would be blocked"))),

@@ -7,6 +7,7 @@ mod host_placement;
 mod lists;
 pub mod migration;
 mod parameters;
+pub mod preparation;
 pub mod rebalance;
 pub mod report;
 mod revoke;

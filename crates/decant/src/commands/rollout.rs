@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use decant_api::preparation::PreparationGoal;
 use decant_api::rollout::{
     Checks, DailyWindow, DryRun, DryRunProgress, Forecast, Policy, RetryRollout, Rollout, Schedule,
     Stage, StartRollout, State, Unmovable,
@@ -10,6 +11,7 @@ use decant_api::steps::Reboot;
 
 use decant_api::rules::Labels;
 
+use super::preparation::{self, Prepare};
 use super::vm_rules::parse_selector;
 use crate::session::{Session, Wait};
 use crate::show::rollout::{forecast, headline, list, outlook, stage, status};
@@ -29,6 +31,7 @@ and say `decant rollout done HOST` once it has rebooted.
 Examples:
   decant rollout start --kernel 6.12.48+deb13-amd64 --reboot kexec
   decant rollout start --max-unavailable 40 --max-unavailable-per-rack 4 --dry-run
+  decant rollout start --max-unavailable 40 --prepare --bandwidth 2gbit
   decant rollout start --canaries 2 --kernel 6.12.48+deb13-amd64 --skip-patched
   decant rollout start --start-time 22:00 --end-time 06:00 --time-zone Europe/Berlin")]
     Start(Box<Start>),
@@ -177,6 +180,8 @@ pub struct Start {
     #[arg(long, value_name = "TIME", value_parser = units::parse_ms, requires = "uses_patch_time")]
     patch_time: Option<u64>,
     #[command(flatten)]
+    prepare: Prepare,
+    #[command(flatten)]
     wait: Wait,
 }
 
@@ -237,6 +242,7 @@ impl Start {
                 rollout,
                 link_rate: self.link,
                 patch_ms: self.patch_time.unwrap_or(DRY_RUN_PATCH_MS),
+                preparation: self.prepare.terms(),
             };
             let plan = dry_run(session, &request).await?;
             output.result(&plan, |it| forecast(it, &request));
@@ -244,6 +250,10 @@ impl Start {
                 0 => crate::show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
                 count => Err(Error::Blocked(format!("{count} of the hosts would not be patched"))),
             };
+        }
+        if let Some(terms) = self.prepare.terms() {
+            let goal = PreparationGoal::Rollout(rollout.into());
+            return preparation::start(session, goal, terms, self.wait).await;
         }
         let started = controller.start_rollout(&rollout).await?;
         see_through(session, started, self.wait).await
@@ -326,7 +336,7 @@ async fn dry_run(
             DryRunProgress::Asking { done, total } => {
                 format!("asked the hosts of {done} of {total} moves")
             }
-            DryRunProgress::Done(forecast) => return Ok(forecast),
+            DryRunProgress::Done(forecast) => return Ok(*forecast),
             DryRunProgress::Failed(problem) => {
                 return Err(decant_http::Error::Refused(problem).into());
             }

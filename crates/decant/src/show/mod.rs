@@ -1,6 +1,7 @@
 //! What people and scripts are shown. Results go to standard output, progress to standard error.
 
 pub mod migration;
+pub mod preparation;
 pub mod progress;
 pub mod report;
 pub mod rollout;

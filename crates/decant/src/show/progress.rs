@@ -11,7 +11,7 @@ use crate::units;
 
 const TEMPLATE: &str = "{prefix:24} {bar:30.cyan/blue} {wide_msg}";
 /// Without a terminal, a migration gets a line at each change of phase, and this often in between.
-const LINE_INTERVAL: Duration = Duration::from_secs(5);
+pub const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Progress {
@@ -33,10 +33,10 @@ impl Progress {
 
     pub fn update(&mut self, migration: &Migration) {
         let Migration { id, vm, source, destination, phase, stats, parameters, .. } = migration;
-        let Shown { bar, mut told } = self
-            .shown
-            .remove(id)
-            .unwrap_or_else(|| Shown { bar: self.add_bar(migration), told: None });
+        let Shown { bar, mut told } = self.shown.remove(id).unwrap_or_else(|| Shown {
+            bar: add_bar(&self.screen, format!("{vm} -> {destination}")),
+            told: None,
+        });
         let is_news = told.is_none_or(|(earlier, at)| {
             earlier != *phase || (!phase.is_over() && at.elapsed() >= LINE_INTERVAL)
         });
@@ -63,15 +63,15 @@ impl Progress {
         }
         self.shown.insert(*id, Shown { bar, told });
     }
+}
 
-    fn add_bar(&self, Migration { vm, destination, .. }: &Migration) -> ProgressBar {
-        let style = ProgressStyle::with_template(TEMPLATE).expect("the template is valid");
-        let bar = ProgressBar::new(1)
-            .with_style(style.progress_chars("=> "))
-            .with_prefix(format!("{vm} -> {destination}"))
-            .with_finish(ProgressFinish::AndClear);
-        self.screen.add(bar)
-    }
+pub fn add_bar(screen: &MultiProgress, prefix: String) -> ProgressBar {
+    let style = ProgressStyle::with_template(TEMPLATE).expect("the template is valid");
+    let bar = ProgressBar::new(1)
+        .with_style(style.progress_chars("=> "))
+        .with_prefix(prefix)
+        .with_finish(ProgressFinish::AndClear);
+    screen.add(bar)
 }
 
 /// The phase and what is left; and the rate and the time that implies, once the source has measured it.

@@ -151,7 +151,7 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         [host.clone(), time(*drained_ms), time(*back_ms), moves.len().to_string(), destinations]
     };
     format!(
-        "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.{}\n\
+        "{}\n\nIt should take about {}. Hosts: {}. Moves: {}. Most hosts out at once: {}.{}{}\n\
          This assumes {} links, {} to patch, and that each VM's memory crosses once.{}{}{}{}",
         table(["HOST", "DRAINED", "BACK", "MOVES", "TO"], forecast.patches.iter().map(row)),
         time(forecast.duration_ms),
@@ -159,6 +159,7 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         forecast.moves.len(),
         forecast.peak_unavailable,
         loads(forecast),
+        disks(forecast),
         units::rate(request.link_rate),
         time(request.patch_ms),
         super::untried(forecast.moves.len()),
@@ -166,6 +167,17 @@ pub fn forecast(forecast: &Forecast, request: &DryRun) -> String {
         refusals(&forecast.refusals),
         members(forecast.blocked.iter()),
     )
+}
+
+fn disks(&Forecast { disk_bytes, preparing_ms, .. }: &Forecast) -> String {
+    let (bytes, time) = (units::bytes(disk_bytes), |ms| units::time(Duration::from_millis(ms)));
+    match preparing_ms {
+        Some(ms) => format!(
+            "\nBefore that, copying local disks ahead takes about {}. The moves then copy {bytes} of them, and what guests have written since.",
+            time(ms)
+        ),
+        None => super::preparation::unseeded(disk_bytes),
+    }
 }
 
 fn members<'a>(hosts: impl Iterator<Item = &'a Member>) -> String {

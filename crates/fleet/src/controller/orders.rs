@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_api::agent::{Attempt, IncomingDisks, IncomingDomain, Offered, Outgoing};
 use decant_api::disks::ComparedFiles;
+use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::{Failure, FailureKind, ProblemKind, Vm, VmOutcome, VmSpec};
 use decant_http::{AgentClient, Error};
 use tokio::time::sleep;
@@ -32,6 +33,15 @@ impl Leader {
     pub async fn carry_out(self: &Arc<Self>, order: Order) {
         match order {
             Order::Move(outgoing) => drop(self.start_move(*outgoing).await),
+            Order::Seed(ref outgoing) => {
+                let refusal = self.start_seed(outgoing).await.err().map(|it| refusal_of_seed(&it));
+                self.update(|fleet| fleet.finished(&order, refusal));
+            }
+            Order::DropSeed { ref host, ref vm } => {
+                let dropped = self.command(host, async |agent| agent.drop_seed(vm).await).await;
+                let refusal = dropped.err().map(|error| refusal_of_seed(&error));
+                self.update(|fleet| fleet.finished(&order, refusal));
+            }
             Order::Patch { host } => self.patch(host),
             Order::Install { host, run } => self.install(&host, run),
             Order::Step { ref host, order: ref step } => {
@@ -236,6 +246,13 @@ impl Leader {
         prepared.map(drop)
     }
 
+    async fn start_seed(&self, outgoing: &OutgoingSeed) -> Result<(), Error> {
+        let SeedOrder { vm, source, destination, .. } = &outgoing.order;
+        tracing::info!(vm = vm.name, source, destination, "ordering a seed");
+        self.command(destination, async |agent| agent.incoming_seed(&outgoing.order).await).await?;
+        self.command(source, async |agent| agent.outgoing_seed(outgoing).await).await
+    }
+
     pub async fn boot(self: &Arc<Self>, boot: Boot) -> Result<Vm, Error> {
         // The next leader must know of the boot, and that its host is in service.
         self.saved().await.map_err(|refusal| Error::Refused(refusal.0))?;
@@ -307,6 +324,14 @@ impl Leader {
             self.term_ended.run_until_cancelled(connection.refresh(&self.term)).await;
         }
     }
+}
+
+fn refusal_of_seed(error: &Error) -> Failure {
+    let kind = match error {
+        Error::Refused(problem) if problem.kind != ProblemKind::Unavailable => FailureKind::Host,
+        _ => FailureKind::PeerLost,
+    };
+    Failure { kind, vm_outcome: VmOutcome::Stayed, message: error.to_string() }
 }
 
 /// `None` if the agent will never take the repair: it does not know it, or has no libvirt.

@@ -46,15 +46,17 @@ const HOSTS_PER_LEAST_OUT: usize = 10;
 
 /// The hosts that are out, as a plan adds to them.
 #[derive(Debug)]
-struct Admission<'a> {
+pub(super) struct Admission<'a> {
     limits: Limits,
     reaches: FxHashMap<usize, Reach>,
     /// The classes that have a ceiling just now. No VM is evicted for the sake of one.
     has_ceiling: Vec<bool>,
-    /// The hosts that may be taken out.
+    /// The hosts that may be taken out, in order.
     ready: Vec<usize>,
-    admitted: Vec<usize>,
-    out: usize,
+    pub admitted: Vec<usize>,
+    pub out: usize,
+    /// A generation that has a host out takes out only those whose VMs fit on patched hosts.
+    pub is_frugal: bool,
     racks: Vec<RackUse>,
     generations_out: HashSet<(Option<&'a str>, usize)>,
 }
@@ -67,6 +69,29 @@ struct RackUse {
 }
 
 impl<'a> Admission<'a> {
+    /// Whether a host is ready, and the operator's limits let it out.
+    pub fn may_take(&self, table: &CapacityTable, host: usize) -> bool {
+        !self.is_full()
+            && !self.is_held_by_others(table, host)
+            && self.ready.binary_search(&host).is_ok()
+    }
+
+    /// Admits a host whose VMs all have reservations.
+    pub fn take(&mut self, table: &CapacityTable<'a>, host: usize) {
+        self.note_out(table, host);
+        self.admitted.push(host);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.out >= self.limits.max_unavailable
+    }
+
+    /// Whether a host must wait for its rack, or for the VMs that are being sent to it.
+    pub fn is_held_by_others(&self, table: &CapacityTable, host: usize) -> bool {
+        self.rack_use(table, host).out >= self.limits.max_unavailable_per_rack
+            || table.capacity(host).inbound_mib > 0
+    }
+
     fn note_out(&mut self, table: &CapacityTable<'a>, host: usize) {
         self.out += 1;
         self.generations_out.insert(table.generation(table.capacity(host).class));
@@ -84,9 +109,12 @@ impl<'a> Admission<'a> {
     /// emptied, which spares trying nearly all of them.
     fn room_mib(&self, table: &CapacityTable, class: usize, cost: Cost) -> i64 {
         let Some(Reach { own, withheld }) = self.reaches.get(&class) else { return 0 };
-        let may_borrow =
-            || !withheld.is_empty() && !self.generations_out.contains(&table.generation(class));
+        let has_one_out = || self.generations_out.contains(&table.generation(class));
+        let may_borrow = || !withheld.is_empty() && !has_one_out();
         let borrowed = match cost {
+            Cost::TwoMoves | Cost::Evictions | Cost::Chains if self.is_frugal && has_one_out() => {
+                return 0;
+            }
             Cost::Evictions | Cost::Chains | Cost::Borrowing
                 if self.has_ceiling.get(class) == Some(&true) =>
             {
@@ -109,29 +137,59 @@ impl<'a> CapacityTable<'a> {
         if limits.max_unavailable == 0 {
             return Vec::new();
         }
+        let mut admission = self.begin_admission(limits);
+        if limits.follows_itinerary {
+            self.admit_by_itinerary(&mut admission);
+            // An itinerary never stops a rollout that could go on without it.
+            if !(admission.admitted.is_empty() && self.is_at_rest()) {
+                return admission.admitted;
+            }
+            admission.limits.max_unavailable = 1;
+        }
+        self.admit_freely(&mut admission, |_| true);
+        admission.admitted
+    }
+
+    pub(super) fn begin_admission(&self, limits: Limits) -> Admission<'a> {
         let hosts = &self.snapshot.hosts;
         let is_backing_off = self.backoff_test();
         let is_ready = |&host: &usize| self.is_ready(host) && !is_backing_off(&hosts[host]);
         let mut admission = Admission {
             limits,
-            reaches: self.reaches(),
+            reaches: FxHashMap::default(),
             has_ceiling: Vec::new(),
             ready: (0..hosts.len()).filter(is_ready).collect(),
             admitted: Vec::new(),
             out: 0,
+            is_frugal: false,
             racks: vec![RackUse::default(); self.racks],
             generations_out: HashSet::new(),
         };
         for host in (0..hosts.len()).filter(|&host| hosts[host].patch == Patch::Out) {
             admission.note_out(self, host);
         }
-        self.leaving_headroom(|table| table.admit_at_any_ceiling(&mut admission));
+        admission
+    }
+
+    /// Takes out all the further hosts that it can, of those that are meant.
+    pub(super) fn admit_freely(
+        &mut self,
+        admission: &mut Admission<'a>,
+        is_meant: impl Fn(usize) -> bool,
+    ) {
+        let (limits, ready) = (admission.limits, admission.ready.clone());
+        let taken = HashSet::<_>::from_iter(admission.admitted.iter().copied());
+        admission.ready.retain(|&host| is_meant(host) && !taken.contains(&host));
+        if !admission.ready.is_empty() {
+            admission.reaches = self.reaches();
+            self.leaving_headroom(|table| table.admit_at_any_ceiling(admission));
+        }
         // Headroom slows a rollout, and never stops it.
         if admission.out == 0 && limits.headroom_mib > 0 {
             admission.limits.max_unavailable = 1;
-            self.admit_at_any_cost(&mut admission);
+            self.admit_at_any_cost(admission);
         }
-        admission.admitted
+        (admission.limits, admission.ready) = (limits, ready);
     }
 
     /// Takes out all the hosts that the lowest ceilings allow, and raises those only while too few are out.
@@ -218,8 +276,7 @@ impl<'a> CapacityTable<'a> {
             } else if rack != queued_at {
                 queue.push(Reverse((rack, rank, host)));
             } else if self.take_out(host, cost, admission.reaches.get(&class)) {
-                admission.note_out(self, host);
-                admission.admitted.push(host);
+                admission.take(self, host);
             } else {
                 failures[class] += 1;
             }

@@ -65,13 +65,8 @@ impl<'a> CapacityTable<'a> {
     /// out, since one that returns brings capacity.
     pub(super) fn held_back(&mut self, admitted: &[usize]) -> BTreeMap<String, Vec<Blocker>> {
         let hosts = &self.snapshot.hosts;
-        let stalled = admitted.is_empty()
-            && self.snapshot.limits.max_unavailable > 0
-            && self.reservations().is_empty()
-            && !hosts
-                .iter()
-                .any(|host| host.patch == Patch::Out || host.reachable && host.awaits_install)
-            && !hosts.iter().any(|host| host.reachable && host.occupancy.is_in_motion());
+        let stalled =
+            admitted.is_empty() && self.snapshot.limits.max_unavailable > 0 && self.is_at_rest();
         let (mut held_back, mut packed) = (BTreeMap::new(), 0);
         let is_backing_off = self.backoff_test();
         for (index, host) in hosts.iter().enumerate().filter(|it| it.1.patch == Patch::Due) {
@@ -97,6 +92,15 @@ impl<'a> CapacityTable<'a> {
             held_back.insert(host.name.into(), blockers);
         }
         held_back
+    }
+
+    /// Whether nothing is under way that could let a rollout take another host out.
+    pub(super) fn is_at_rest(&self) -> bool {
+        let is_at_work = |host: &Host| {
+            host.patch == Patch::Out
+                || host.reachable && (host.awaits_install || host.occupancy.is_in_motion())
+        };
+        self.reservations().is_empty() && !self.snapshot.hosts.iter().any(is_at_work)
     }
 
     /// The blockers of only those VMs that are left after the host's others have been placed.

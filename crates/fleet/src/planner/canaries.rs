@@ -13,7 +13,7 @@ const SHORTLIST: usize = 256;
 
 impl<'a> CapacityTable<'a> {
     /// Reserves the smallest running VMs that suit it for each canary that has none. They come from hosts
-    /// that are due if they can, since those VMs must move anyway.
+    /// that are due if they can, since those VMs must move anyway; and first those whose seeds it keeps.
     pub(super) fn load_canaries(&mut self) {
         let hosts = &self.snapshot.hosts;
         let is_idle =
@@ -23,8 +23,17 @@ impl<'a> CapacityTable<'a> {
                 (0..hosts.len())
                     .filter(move |&host| hosts[host].patch == patch && hosts[host].is_open())
             };
+            let is_planned = |table: &Self, subject: &VmToPlace| {
+                table.planned_destination(subject.source(), subject.vm) == Some(canary)
+            };
+            let has_leg = |&host: &usize| {
+                let mut legs = hosts[host].turn.iter().flat_map(|turn| &turn.legs);
+                legs.any(|leg| leg.destination == hosts[canary].name)
+            };
+            let others = sources(Patch::Due).filter(|host| !has_leg(host));
             let vms =
-                sources(Patch::Due).chain(sources(Patch::Done)).flat_map(|host| self.waiting(host));
+                (sources(Patch::Due).filter(has_leg).chain(others).chain(sources(Patch::Done)))
+                    .flat_map(|host| self.waiting(host));
             let suits = |table: &Self, subject: VmToPlace<'a>| {
                 table.capacity(canary).free_mib >= subject.vm.mib()
                     && !hosts[subject.source()].spec_of(subject.vm).is_paused()
@@ -35,7 +44,8 @@ impl<'a> CapacityTable<'a> {
                 Vec::from_iter(vms.filter(|&subject| suits(self, subject)).take(SHORTLIST));
             let count = (vms.len() / VMS_PER_GUEST).clamp(1, MAX_GUESTS);
             vms.sort_by_key(|subject| {
-                (hosts[subject.source()].patch != Patch::Due, subject.vm.mib())
+                let is_due = hosts[subject.source()].patch == Patch::Due;
+                (!is_due, !is_planned(self, subject), subject.vm.mib())
             });
             for subject in vms {
                 if self.capacity(canary).reserved_in.len() < count && suits(self, subject) {

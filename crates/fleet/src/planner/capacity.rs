@@ -1,6 +1,6 @@
 //! The capacity table: each host's free and reserved memory, indexed by classes of like hosts.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::ptr::from_ref;
 
@@ -147,6 +147,8 @@ pub(super) struct CapacityTable<'a> {
     pub racks: usize,
     /// What a host lacks of a VM's CPU features, by the addresses of the two sets.
     missing_features: RefCell<FxHashMap<(usize, usize), Option<&'a str>>>,
+    /// The hosts that keep a seed of each VM.
+    pub keepers: OnceCell<FxHashMap<Key, Vec<usize>>>,
     reservations: Vec<Assignment<'a>>,
     /// By address, since VMs on two hosts may share a name.
     reserved_vms: FxHashSet<*const Vm>,
@@ -173,6 +175,7 @@ impl<'a> CapacityTable<'a> {
             vcpu_ceilings: Vec::new(),
             racks,
             missing_features,
+            keepers: OnceCell::new(),
             reservations,
             reserved_vms,
             probes,
@@ -213,6 +216,12 @@ impl<'a> CapacityTable<'a> {
         };
         class.free_mib += i64::from(has_changed) * sign * free_mib.max(0);
         has_changed
+    }
+
+    /// Whether a host is among the candidates.
+    pub fn is_offered(&self, host: usize) -> bool {
+        let HostCapacity { free_mib, class, place_in_rack, .. } = self.hosts[host];
+        self.classes[class].by_room.contains(&(free_mib, place_in_rack, host))
     }
 
     /// One of the `needed` traits that a host is known to lack.

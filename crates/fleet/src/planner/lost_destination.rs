@@ -15,7 +15,7 @@ impl<'a> CapacityTable<'a> {
             }
             // The silence may end, so wait it out for as long as it would take to send the same again.
             let load = self.load(route.vm, source);
-            let sent = load.nonzero_bytes - transfer.remaining(load);
+            let sent = load.nonzero_bytes - transfer.remaining(load.nonzero_bytes);
             let redo_s = sent as f64 / self.path(source, route.destination).best;
             transfer.may_redirect && transfer.stalled_s.is_some_and(|it| it as f64 >= redo_s)
         }));

@@ -11,8 +11,10 @@ mod blockers;
 mod canaries;
 mod capacity;
 mod ceilings;
+mod disks;
 mod generations;
 mod headroom;
+mod itinerary;
 mod lost_destination;
 mod occupancy;
 mod pack;
@@ -27,6 +29,7 @@ mod suitability;
 mod tests;
 mod timing;
 mod uplinks;
+mod waves;
 
 use std::collections::BTreeMap;
 use std::ptr::from_ref;
@@ -36,6 +39,7 @@ use rustc_hash::FxHashSet;
 
 pub use blockers::why_pinned;
 use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
+pub use itinerary::{Itinerary, Leg, Turn, plan_drains};
 pub use occupancy::{Key, Mobility, Occupancy, Vm};
 pub use preview::preview;
 pub use rates::{PathRates, Reading, rates_differ};
@@ -45,6 +49,7 @@ pub use snapshot::{
     Snapshot, Transfer, Trust, fall_back,
 };
 use suitability::{Strictness, Unsuitable};
+pub use waves::{Pace, plan_rollout};
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the
 /// oldest, and the others fill that one's gaps.
@@ -93,11 +98,9 @@ pub struct Plan {
 
 /// Plans every drain, and then takes as many more hosts out as a rollout may.
 pub fn plan(snapshot: &Snapshot, earlier: &[Reservation]) -> Plan {
-    let lowered = snapshot.limits.max_fill_percent.map(|percent| {
+    let lowered = snapshot.limits.max_fill_percent.map(|_| {
         let mut snapshot = snapshot.clone();
-        for host in &mut snapshot.hosts {
-            host.capacity_mib = host.capacity_mib * u64::from(percent) / 100;
-        }
+        snapshot.lower_capacities();
         snapshot
     });
     let snapshot = lowered.as_ref().unwrap_or(snapshot);
@@ -189,7 +192,8 @@ pub fn choose<'a>(
             let host = snapshot.find(name).ok_or_else(|| format!("there is no host `{name}`"))?;
             table.why_not(subject, host).map_or(Ok(host), Err)?
         }
-        None => best(Strictness::KnownGood)
+        None => (table.best_seed(subject))
+            .or_else(|| best(Strictness::KnownGood))
             .or_else(|| best(Strictness::Any))
             .ok_or_else(|| table.why_no_host(subject))?,
     };
@@ -204,6 +208,7 @@ impl<'a> CapacityTable<'a> {
         let draining: Vec<usize> =
             (0..hosts.len()).filter(|&host| hosts[host].service == Service::Draining).collect();
         self.keep(earlier);
+        self.keep_legs(&draining);
         let (out, asked): (Vec<_>, Vec<_>) =
             draining.iter().partition(|&&host| hosts[host].patch == Patch::Out);
         self.reserve_all(&asked);
@@ -258,11 +263,15 @@ impl<'a> CapacityTable<'a> {
         }
     }
 
-    /// Places all these hosts' VMs afresh, by the latest path rates. The earlier reservations stand
-    /// if that fails.
+    /// Places these hosts' VMs afresh, by the latest path rates, but for those that follow an itinerary.
+    /// The earlier reservations stand if that fails.
     fn replace_by_rates(&mut self, hosts: &[usize]) -> bool {
         let earlier = self.reservations().to_vec();
-        self.unreserve(|assignment| hosts.contains(&assignment.purpose));
+        let is_kept = |it: &&Assignment| {
+            !hosts.contains(&it.purpose)
+                || self.planned_destination(it.purpose, it.vm) == Some(it.destination)
+        };
+        self.restore(earlier.iter().filter(is_kept).copied().collect());
         let others = self.reservations().len();
         for &host in hosts.iter().filter(|&&host| self.snapshot.hosts[host].reachable) {
             self.reserve_probes(host);
@@ -353,6 +362,7 @@ impl<'a> CapacityTable<'a> {
         };
         let mut waiting: Vec<_> =
             hosts.iter().filter(has_waiting).flat_map(|&host| self.waiting(host)).collect();
+        waiting.retain(|&subject| !self.awaits_leg(subject));
         waiting.sort_by_key(|subject| -subject.vm.mib());
         waiting
     }

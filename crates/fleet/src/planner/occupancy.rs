@@ -111,6 +111,11 @@ impl Vm {
         }
     }
 
+    /// The same VM, with this mobility.
+    pub fn with_mobility(self, mobility: Mobility) -> Self {
+        Self { mobility, ..self }
+    }
+
     pub(super) fn mib(&self) -> i64 {
         self.memory_mib as i64
     }

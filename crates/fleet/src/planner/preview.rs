@@ -25,6 +25,8 @@ fn plan_in_rounds(snapshot: &Snapshot, earlier: &[Reservation], host: usize) -> 
     table.reserve_drains(earlier);
     let own = Vec::from_iter(table.reservations().iter().filter(|it| it.purpose == host));
     let mut moves = Vec::from_iter(own.iter().map(|it| table.propose(it)));
+    let disk_bytes =
+        own.iter().map(|it| table.unseeded_bytes(it.vm, it.source, it.destination)).sum();
     let is_left = |vm: &Vm| vm.mobility == Mobility::Movable && !table.is_reserved(vm);
     if snapshot.hosts[host].vms().iter().any(is_left) && own.iter().any(|it| it.source == host) {
         let changed = after(snapshot, &own);
@@ -35,13 +37,14 @@ fn plan_in_rounds(snapshot: &Snapshot, earlier: &[Reservation], host: usize) -> 
         }
         let rest = plan_in_rounds(&later, earlier, host);
         moves.extend(rest.moves);
-        return DrainPlan { moves, ..rest };
+        return DrainPlan { moves, disk_bytes: disk_bytes + rest.disk_bytes, ..rest };
     }
     let definitions = snapshot.hosts[host].report.definitions.iter();
     DrainPlan {
         moves,
         blockers: table.blockers(host, |vm| is_left(vm) || vm.mobility.is_stuck()),
         refusals: Vec::new(),
+        disk_bytes,
         shut_off: definitions.flat_map(|it| it.shut_off.clone()).collect(),
     }
 }

@@ -34,6 +34,7 @@ impl<'a> CapacityTable<'a> {
         let under_way = self.probes_under_way().filter(|probe| probe.source == source);
         let mut probed: Vec<_> = under_way.map(|probe| probe.destination).collect();
         let mut smallest_first = waiting;
+        smallest_first.retain(|&subject| self.best_seed(subject).is_none());
         if self.is_confirmed(source) {
             smallest_first.retain(|it| !self.is_hot(it.vm, source));
         }

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, HashMap};
 use decant_api::agent::{EngineRefusal, Report};
 use decant_api::controller::Refusal;
 use decant_api::rules::{Labels, POOL_LABEL};
-use decant_api::traits::{Names, TraitKind};
+use decant_api::traits::{FreeDisk, Names, TraitKind};
 use decant_api::{MigrationEngine, Postcopy, VmSpec};
 
 use super::PathRates;
+use super::itinerary::Turn;
 use super::occupancy::{Key, Occupancy, Vm};
 
 /// The fleet at one moment.
@@ -61,9 +62,19 @@ pub struct Limits {
     pub loads_canaries: bool,
     /// How many more hosts that are [`Trust::Untried`] may get their first VMs.
     pub max_untried: usize,
+    /// Whether hosts are taken out by their [turns](Host::turn).
+    pub follows_itinerary: bool,
 }
 
 impl<'a> Snapshot<'a> {
+    /// Applies [`Limits::max_fill_percent`].
+    pub(super) fn lower_capacities(&mut self) {
+        let percent = u64::from(self.limits.max_fill_percent.unwrap_or(100));
+        self.hosts
+            .iter_mut()
+            .for_each(|host| host.capacity_mib = host.capacity_mib * percent / 100);
+    }
+
     pub(super) fn refusal(&self, vm: &Vm, destination: &str) -> Option<&'a Refusal> {
         let applies = |it: &&Refusal| it.destination.as_ref().is_none_or(|it| it == destination);
         self.refusals.get(&vm.name)?.iter().find(applies)
@@ -116,6 +127,10 @@ pub struct Host<'a> {
     pub max_brownout_ms: Option<u64>,
     /// The host's last report, or an empty one.
     pub report: &'a Report,
+    /// The space that the host has for disks.
+    pub free_disk: Cow<'a, [FreeDisk]>,
+    /// How the host is to be emptied, if that was planned ahead.
+    pub turn: Option<&'a Turn>,
     /// The copies of VMs that the host has reported.
     pub copies: &'a [decant_api::Vm],
     /// Those that live, and those that are ordered.
@@ -287,8 +302,8 @@ pub struct Transfer<'a> {
 }
 
 impl Transfer<'_> {
-    pub(super) fn remaining(&self, load: Load) -> u64 {
-        self.remaining_bytes.unwrap_or(u64::MAX).min(load.nonzero_bytes)
+    pub(super) fn remaining(&self, total_bytes: u64) -> u64 {
+        self.remaining_bytes.unwrap_or(u64::MAX).min(total_bytes)
     }
 }
 

@@ -21,7 +21,7 @@ const LEAD_S: f64 = 0.3;
 const DOMAIN_LEAD_S: f64 = 1.5;
 /// The rate that a lead assumes until one is measured, which is 25 Gbit/s. A link that is too fast
 /// for its host's cores may never give a reading.
-const UNMEASURED_RATE: f64 = 3.125e9;
+pub(super) const UNMEASURED_RATE: f64 = 3.125e9;
 /// On a slow path one move sends, and the next fills its gaps.
 const MOVES_ON_SLOW_PATH: usize = 2;
 
@@ -99,7 +99,7 @@ impl<'a> CapacityTable<'a> {
                 arriving[destination] += 1;
                 *outflow.on_path.entry(destination).or_default() += 1;
                 outflow.on_slow_paths += usize::from(is_slow);
-                outflow.remaining_bytes += self.load(vm, source).nonzero_bytes as f64;
+                outflow.remaining_bytes += self.bytes_to(vm, source, destination) as f64;
             }
             can_start
         });
@@ -157,7 +157,8 @@ impl<'a> CapacityTable<'a> {
             let outflow = outflows.entry(source).or_default();
             *outflow.on_path.entry(destination).or_default() += 1;
             outflow.on_slow_paths += usize::from(self.path(source, destination).is_slow());
-            outflow.remaining_bytes += transfer.remaining(self.load(vm, source)) as f64;
+            outflow.remaining_bytes +=
+                transfer.remaining(self.bytes_to(vm, source, destination)) as f64;
             outflow.rate += transfer.transfer_rate as f64;
             if transfer.transfer_rate > 0 && transfer.path_rate > 0 {
                 outflow.sending_to.insert(destination);

@@ -269,27 +269,6 @@ impl<'a> CapacityTable<'a> {
         Some((host.occupancy.vcpus + more, processors))
     }
 
-    /// Checks that a VM's disks fit beside those that are reserved or on their way. One on its way
-    /// counts in full, though part of it is written, so a VM may have to wait until that has arrived.
-    fn check_disks(&self, vm: &'a Vm, to: usize) -> Result<(), Unsuitable<'a>> {
-        let host = &self.snapshot.hosts[to];
-        for directory in vm.disks.iter().map(|disk| &*disk.directory) {
-            let Some(space) = host.report.free_disk.iter().find(|it| it.holds(directory)) else {
-                continue;
-            };
-            let needed = |vm: &Vm| -> u64 {
-                vm.disks.iter().filter(|it| space.holds(&it.directory)).map(|it| it.mib).sum()
-            };
-            let inbound =
-                self.capacity(to).moving_in.iter().chain(&self.capacity(to).reserved_in).copied();
-            let free_mib = space.free_mib.saturating_sub(inbound.map(needed).sum());
-            if free_mib < needed(vm) {
-                return Err(Unsuitable::NoDisk { directory, free_mib, mib: needed(vm) });
-            }
-        }
-        Ok(())
-    }
-
     /// Checks that the two hosts have a way to move the VM between them.
     fn check_pair(
         &self,

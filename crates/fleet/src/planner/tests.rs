@@ -77,6 +77,8 @@ impl HostCapacity {
             capacity_mib: machine.capacity_mib,
             max_brownout_ms: None,
             report,
+            free_disk: Cow::default(),
+            turn: None,
             copies: &[],
             occupancy: Cow::Owned(Occupancy::new(machine.vms.iter().map(vm).collect())),
         });

@@ -61,6 +61,11 @@ impl<'a> CapacityTable<'a> {
         self.snapshot.hosts[source].load_of(vm)
     }
 
+    /// The bytes that a move sends once: the VM's memory, and what no seed has of its disks.
+    pub(super) fn bytes_to(&self, vm: &Vm, source: usize, destination: usize) -> u64 {
+        self.load(vm, source).nonzero_bytes + self.unseeded_bytes(vm, source, destination)
+    }
+
     pub(super) fn is_confirmed(&self, source: usize) -> bool {
         self.snapshot.rates.is_confirmed(self.snapshot.hosts[source].key)
     }
@@ -103,7 +108,8 @@ impl<'a> CapacityTable<'a> {
             let Some(host) = chosen else { return false };
             let rate = table.path(subject.source(), host).rate;
             let load = table.load(subject.vm, subject.source());
-            timetable.add(host, duration(load, load.nonzero_bytes, rate));
+            let bytes = table.bytes_to(subject.vm, subject.source(), host);
+            timetable.add(host, duration(load, bytes, rate));
             table.reserve_move(subject, host);
             true
         })
@@ -114,9 +120,12 @@ impl<'a> CapacityTable<'a> {
         let (is_hot, load) = (self.is_hot(vm, source), self.load(vm, source));
         let hosts = self.candidates(subject, vm.mib(), Fit::Roomiest, Strictness::KnownGood);
         let mut hosts: Vec<_> = hosts.take(SHORTLIST).collect();
+        let seeded = self.hosts_with_seed(subject).filter(|host| !hosts.contains(host));
+        hosts.extend(Vec::from_iter(seeded));
         hosts.sort_by_cached_key(|&host| {
             let path = self.path(source, host);
-            let done_s = timetable.busy_s(host) + duration(load, load.nonzero_bytes, path.rate);
+            let bytes = self.bytes_to(vm, source, host);
+            let done_s = timetable.busy_s(host) + duration(load, bytes, path.rate);
             // Among paths with the same overload, a hot VM takes the highest measured rate.
             let measured_rate = if is_hot && path.is_measured { path.rate } else { 0.0 };
             let Host { name, patch, .. } = self.snapshot.hosts[host];
@@ -128,6 +137,8 @@ impl<'a> CapacityTable<'a> {
                 patch,
                 self.crowding(vm, host),
                 overload(load, path.rate).to_bits(),
+                // The source's link is the bottleneck, so a seed shortens the whole drain.
+                bytes,
                 Reverse(measured_rate.to_bits()),
                 done_s.to_bits(),
             )
@@ -146,12 +157,15 @@ impl<'a> CapacityTable<'a> {
     }
 
     /// Every move that is started or reserved, with the bytes that it has yet to send.
-    fn moves(&self, cancelled: Option<&str>) -> impl Iterator<Item = (Assignment<'a>, u64)> {
-        let load = |it: &Assignment| self.load(it.vm, it.source);
+    pub(super) fn moves(
+        &self,
+        cancelled: Option<&str>,
+    ) -> impl Iterator<Item = (Assignment<'a>, u64)> {
+        let bytes = |it: &Assignment| self.bytes_to(it.vm, it.source, it.destination);
         let started = self.transfers().filter(move |it| Some(it.1.vm) != cancelled);
-        let assignment = self.reservations().iter().map(move |it| (*it, load(it).nonzero_bytes));
+        let assignment = self.reservations().iter().map(move |it| (*it, bytes(it)));
         started
-            .map(move |(route, transfer)| (route, transfer.remaining(load(&route))))
+            .map(move |(route, transfer)| (route, transfer.remaining(bytes(&route))))
             .chain(assignment)
     }
 
@@ -240,8 +254,8 @@ impl<'a> CapacityTable<'a> {
 
         // A drop in rate may pass, so wait it out for as long as it would take to resend what a
         // cancellation throws away.
-        let load = self.load(vm, source);
-        let redo_s = (load.nonzero_bytes - transfer.remaining(load)) as f64 / new_path.rate;
+        let bytes = self.bytes_to(vm, source, destination);
+        let redo_s = (bytes - transfer.remaining(bytes)) as f64 / new_path.rate;
         let old_path = self.path(source, destination);
         let slow_s = self.snapshot.now_ms.saturating_sub(old_path.dropped_ms) as f64 / 1e3;
         let least_s = if new_path.is_measured { LEAST_SAVING_S } else { LEAST_ASSUMED_SAVING_S };

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::mem::take;
 
 use decant_api::agent::{Delta, MemoryStats, Report};
-use decant_api::traits::{DomainNeeds, Traits};
+use decant_api::seeds::HostSeeds;
+use decant_api::traits::{DomainNeeds, FreeDisk, NeededDisk, Traits};
 use decant_api::{Migration, MigrationId, Vm, VmState};
 
 /// What an agent sends to its controller.
@@ -23,6 +24,7 @@ pub(super) struct Agent {
     changed_moves: BTreeSet<MigrationId>,
     /// A VM has come or gone, so the needs and the memory statistics have changed.
     has_other_vms: bool,
+    has_other_seeds: bool,
     /// The moves whose end has been reported, and that the next delta drops.
     forgotten: Vec<MigrationId>,
 }
@@ -40,6 +42,7 @@ impl Agent {
             changed_vms,
             changed_moves,
             has_other_vms,
+            has_other_seeds: false,
             forgotten,
         }
     }
@@ -64,6 +67,35 @@ impl Agent {
         })
     }
 
+    pub fn disks_of(&self, vm: &str) -> impl Iterator<Item = &NeededDisk> {
+        self.report.needs.iter().flat_map(|needs| &needs.disks).filter(move |disk| disk.vm == vm)
+    }
+
+    /// The host's seeds, to be changed.
+    pub fn seeds(&mut self) -> &mut HostSeeds {
+        self.has_other_seeds = true;
+        self.report.seeds.get_or_insert_default()
+    }
+
+    /// Takes the space for a domain's disks, unless a seed has it. Fails if there is too little.
+    pub fn book_space(&mut self, vm: &str, needs: &DomainNeeds) -> Result<(), String> {
+        let needed = |space: &FreeDisk| -> u64 {
+            needs.disks.iter().filter(|disk| space.holds(&disk.directory)).map(|it| it.mib).sum()
+        };
+        if self.kept_seed(vm).is_some() {
+            return Ok(());
+        } else if self.report.free_disk.iter().any(|space| space.free_mib < needed(space)) {
+            return Err("it has too little space for the disks".into());
+        }
+        self.report.free_disk.iter_mut().for_each(|space| space.free_mib -= needed(space));
+        Ok(())
+    }
+
+    /// A domain's seed has become its disks.
+    pub fn take_up_seed(&mut self, vm: &str) {
+        self.report.seeds.iter_mut().for_each(|seeds| seeds.kept.retain(|seed| seed.vm != vm));
+    }
+
     pub fn add(&mut self, copy: Vm, stats: Option<MemoryStats>, needs: &DomainNeeds) {
         let (report, name) = (&mut self.report, copy.spec.name.clone());
         report.memory_stats.extend(stats.map(|stats| (name.clone(), stats)));
@@ -71,10 +103,6 @@ impl Agent {
         let used_mib: u64 = report.vms.iter().map(|vm| vm.spec.memory_mib).sum();
         assert!(used_mib <= report.capacity_mib, "the planner overfilled host `{}`", report.host);
         report.needs.get_or_insert_default().copy_from(needs, &name);
-        for disk in &needs.disks {
-            let spaces = report.free_disk.iter_mut().filter(|it| it.holds(&disk.directory));
-            spaces.for_each(|space| space.free_mib = space.free_mib.saturating_sub(disk.mib));
-        }
         self.changed_vms.insert(name);
         self.has_other_vms = true;
     }
@@ -90,6 +118,7 @@ impl Agent {
     pub fn remove(&mut self, vm: &str) {
         self.report.vms.retain(|copy| copy.spec.name != vm);
         self.report.memory_stats.remove(vm);
+        self.report.seeds.iter_mut().for_each(|seeds| seeds.sending.retain(|seed| seed.vm != vm));
         self.report.needs.iter_mut().for_each(|needs| needs.remove(vm));
         self.changed_vms.insert(vm.into());
         self.has_other_vms = true;
@@ -101,21 +130,27 @@ impl Agent {
         self.changed_moves.insert(migration.id);
     }
 
-    /// The host loses its VMs and its records.
+    /// The host loses its VMs and its records, and keeps its seeds.
     pub fn reboot(&mut self) {
         let report = &mut self.report;
         report.boot_id.insert(0, '+');
         (report.migrations, report.vms, report.memory_stats, report.needs) = Default::default();
+        if let Some(HostSeeds { kept, sending, .. }) = &mut report.seeds {
+            sending.clear();
+            kept.iter_mut().for_each(|seed| seed.order = None);
+        }
         self.reconnect();
     }
 
     /// What the controller has yet to hear, if it can. A migration's end is reported once.
     pub fn take_message(&mut self) -> Option<Message> {
-        let has_news = !(self.changed_vms.is_empty() && self.changed_moves.is_empty());
+        let has_news =
+            self.has_other_seeds || !(self.changed_vms.is_empty() && self.changed_moves.is_empty());
         if !(self.is_reachable && (has_news || self.is_new_connection)) {
             return None;
         }
         let delta = self.take_delta();
+        self.has_other_seeds = false;
         let message = match take(&mut self.is_new_connection) {
             true => Message::Whole(self.report.clone()),
             false => Message::Delta(delta),

@@ -41,7 +41,7 @@ fn work(stats: MemoryStats, rate: u64) -> Work {
         let dirtied = (round as f64 / rate as f64 * stats.dirty_rate as f64) as u64;
         let postcopy_bytes = dirtied.min(stats.nonzero_bytes / 4);
         if postcopy_bytes < rate / 100 || 2 * postcopy_bytes > round {
-            return Work { setup_ms: 50, precopy_bytes, postcopy_bytes, ..Work::default() };
+            return Work { setup_ms: 50, precopy_bytes, postcopy_bytes };
         }
         round = postcopy_bytes;
     }

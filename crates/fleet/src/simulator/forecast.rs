@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::VmSpec;
 use decant_api::agent::{Attempt, Report};
+use decant_api::preparation::{PreparationGoal, StartPreparation};
 use decant_api::rollout::{DryRun, Forecast, HostLoad, PlannedMove, PlannedPatch, Stage};
 
 use super::{FleetSimulator, Work};
@@ -37,13 +38,20 @@ pub fn forecast_with(
     refusals: Refusals,
     mut progress: impl FnMut(usize, usize) -> bool,
 ) -> Result<Forecast, Error> {
-    let DryRun { mut rollout, link_rate, patch_ms } = request;
+    let DryRun { mut rollout, link_rate, patch_ms, preparation } = request;
     if link_rate < 1 << 20 || patch_ms >= rollout.policy.patch_timeout_ms.min(MAX_PATCH_MS) {
         let advice = "give a link of at least 10mbit, and a time to patch that is below the timeout and a year";
         return Err(Error::Invalid(advice.into()));
     }
     let used = |report: &Report| report.vms.iter().map(|vm| vm.spec.memory_mib << 20).sum::<u64>();
-    let drain_ms = reports.iter().map(used).max().unwrap_or(0) / (link_rate / 1000);
+    let disks = |report: &Report| {
+        report.needs.iter().flat_map(|needs| &needs.disks).map(|disk| disk.mib << 20).sum::<u64>()
+    };
+    let most_disk_bytes = reports.iter().map(disks).max().unwrap_or(0);
+    let is_prepared = preparation.is_some() || intent.hosts.values().any(|host| host.is_prepared);
+    let unseeded_bytes = if is_prepared { 0 } else { most_disk_bytes };
+    let drain_ms =
+        (reports.iter().map(used).max().unwrap_or(0) + unseeded_bytes) / (link_rate / 1000);
     let stride = (reports.len() / HOSTS_PER_STRIDE).clamp(1, MAX_STRIDE);
     let tick_ms = (drain_ms.saturating_add(patch_ms) / TICKS_PER_TURN).max(1) * stride as u64;
     if stride > 1 {
@@ -64,9 +72,17 @@ pub fn forecast_with(
     simulator.fleet.check_host_steps(&rollout.policy, &rollout.hosts)?;
     rollout.policy.host_steps = None;
     (rollout.policy.schedule, rollout.policy.patch_timeout_ms) = (None, u64::MAX);
-    simulator.fleet.start_rollout(rollout, 0)?;
+    if let Some(terms) = preparation {
+        let copying_ms = most_disk_bytes / (terms.bandwidth.min(link_rate) / 1000).max(1);
+        let goal = PreparationGoal::Rollout(rollout.clone().into());
+        simulator
+            .prepare(StartPreparation { goal, terms }, (copying_ms / TICKS_PER_TURN).max(1))?;
+    }
+    let start_ms = simulator.now_ms();
+    simulator.fleet.start_rollout(rollout, start_ms)?;
     let total = simulator.fleet.rollout()?.hosts.len();
-    play(simulator, tick_ms, patch_ms, |patched| progress(patched, total))
+    let forecast = play(simulator, tick_ms, patch_ms, |patched| progress(patched, total))?;
+    Ok(Forecast { preparing_ms: preparation.map(|_| start_ms), ..forecast })
 }
 
 /// Patches each host that is handed over, until nothing is left to happen.
@@ -78,9 +94,9 @@ fn play(
 ) -> Result<Forecast, Error> {
     let mut forecast = Forecast::default();
     let mut patching: VecDeque<PlannedPatch> = VecDeque::new();
-    let started = Instant::now();
+    let (started, start_ms) = (Instant::now(), simulator.now_ms());
     while started.elapsed() < TIMEOUT && goes_on(forecast.patches.len()) {
-        let now_ms = simulator.now_ms();
+        let now_ms = simulator.now_ms() - start_ms;
         while let Some(turn) = patching.pop_front_if(|turn| turn.back_ms <= now_ms) {
             simulator.set_reachable(&turn.host, true);
             simulator.fleet.patch_done(&turn.host)?;
@@ -115,7 +131,7 @@ fn play(
         if out == 0 && !is_judging && !simulator.is_moving() && !simulator.fleet.needs_step() {
             forecast.blocked = simulator.fleet.rollout()?.hosts;
             forecast.blocked.retain(|member| member.stage != Stage::Patched);
-            return Ok(forecast);
+            return Ok(Forecast { disk_bytes: simulator.moved_disk_bytes(), ..forecast });
         }
     }
     Err(Error::Invalid("the dry run takes too long; name fewer hosts".into()))

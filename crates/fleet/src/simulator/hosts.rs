@@ -9,6 +9,7 @@ use decant_api::{
 
 use super::agent::Agent;
 use super::links::{Flow, Links, Work};
+use super::seeds::{DiskCosts, Seeding};
 use crate::state::{Intent, ordered};
 
 /// A source reports its moves' progress this often.
@@ -22,6 +23,8 @@ struct Transfer {
     vm: VmSpec,
     flow: Flow,
     precopy_bytes: u64,
+    /// The part of that which is of its local disks.
+    disk_bytes: u64,
 }
 
 pub(super) struct Hosts<'a> {
@@ -30,6 +33,10 @@ pub(super) struct Hosts<'a> {
     by_name: HashMap<String, usize>,
     /// The moves under way, oldest first.
     transfers: Vec<Transfer>,
+    pub seedings: Vec<Seeding>,
+    pub disk_costs: DiskCosts,
+    /// The data of local disks that moves have had to send.
+    pub moved_disk_bytes: u64,
     model: Box<Model<'a>>,
     unreported_ms: u64,
 }
@@ -54,7 +61,18 @@ impl<'a> Hosts<'a> {
         };
         let by_name = reports.iter().map(|it| it.host.clone()).zip(0..).collect();
         let agents = reports.into_iter().map(Agent::new).collect();
-        Self { agents, links, by_name, transfers: Vec::new(), model, unreported_ms: 0 }
+        let (transfers, seedings, disk_costs, moved_disk_bytes, unreported_ms) = Default::default();
+        Self {
+            agents,
+            links,
+            by_name,
+            transfers,
+            seedings,
+            disk_costs,
+            moved_disk_bytes,
+            model,
+            unreported_ms,
+        }
     }
 
     pub fn index(&self, host: &str) -> usize {
@@ -75,7 +93,11 @@ impl<'a> Hosts<'a> {
         let Attempt { vm, epoch, destination: host, .. } = attempt.clone();
         let (source, destination) = (self.index(&attempt.source), self.index(&host));
         let needs = self.agents[source].needs_of(&vm.name);
-        if let Some(message) = self.agents[destination].refusal(&needs) {
+        let stale_bytes = self.stale_bytes(&vm.name, source, destination);
+        let receiver = &mut self.agents[destination];
+        let refusal =
+            receiver.refusal(&needs).or_else(|| receiver.book_space(&vm.name, &needs).err());
+        if let Some(message) = refusal {
             return Err(Failure {
                 kind: FailureKind::Host,
                 vm_outcome: VmOutcome::Stayed,
@@ -88,19 +110,15 @@ impl<'a> Hosts<'a> {
 
         let migration = Migration { phase: Phase::Active, ..ordered(attempt) };
         self.publish(&migration, Some(VmState::Leaving), Some(VmState::Incoming));
-        let Work { setup_ms, precopy_bytes, postcopy_bytes, disk_bytes, disk_rate } =
+        let Work { setup_ms, precopy_bytes, postcopy_bytes } =
             (self.model)(&vm, self.links.path_rate(source, destination));
+        self.end_seeding(&vm.name, source);
+        self.moved_disk_bytes += stale_bytes;
+        let disk_bytes = (stale_bytes as f64 * self.disk_costs.ratio) as u64;
+        let precopy_bytes = precopy_bytes + disk_bytes;
         let total_bytes = precopy_bytes + postcopy_bytes;
-        let flow = Flow {
-            source,
-            destination,
-            setup_ms,
-            total_bytes,
-            disk_bytes,
-            disk_rate,
-            ..Flow::default()
-        };
-        self.transfers.push(Transfer { migration, vm, flow, precopy_bytes });
+        let flow = Flow { source, destination, setup_ms, total_bytes, ..Flow::default() };
+        self.transfers.push(Transfer { migration, vm, flow, precopy_bytes, disk_bytes });
         Ok(())
     }
 
@@ -110,25 +128,31 @@ impl<'a> Hosts<'a> {
         self.unreported_ms %= REPORT_INTERVAL_MS;
 
         let mut transfers = std::mem::take(&mut self.transfers);
+        let mut seedings = std::mem::take(&mut self.seedings);
+        let is_connected = |flow: &Flow| {
+            self.agents[flow.source].is_reachable && self.agents[flow.destination].is_reachable
+        };
         let mut connected =
-            Vec::from_iter(transfers.iter_mut().filter(|Transfer { flow, .. }| {
-                self.agents[flow.source].is_reachable && self.agents[flow.destination].is_reachable
-            }));
-        self.links.carry(connected.iter_mut().map(|it| &mut it.flow).collect(), ms);
+            Vec::from_iter(transfers.iter_mut().filter(|it| is_connected(&it.flow)));
+        let seeds = seedings.iter_mut().map(|it| &mut it.flow).filter(|flow| is_connected(flow));
+        let flows = connected.iter_mut().map(|it| &mut it.flow).chain(seeds).collect();
+        self.links.carry(flows, ms);
+        seedings.retain(|seeding| self.advance_seeding(seeding, is_report_due));
+        self.seedings = seedings;
         connected.into_iter().for_each(|transfer| self.advance(transfer, is_report_due));
         transfers.retain(|transfer| !transfer.migration.phase.is_over());
         self.transfers = transfers;
     }
 
     fn advance(&mut self, transfer: &mut Transfer, is_report_due: bool) {
-        let Transfer { migration, vm, flow, precopy_bytes } = transfer;
+        let Transfer { migration, vm, flow, precopy_bytes, disk_bytes } = transfer;
         // A guest dirties more behind a full uplink, and may cease to converge.
         if flow.sent_bytes < flow.unhindered_bytes && migration.phase == Phase::Active {
             let share = flow.sent_bytes as f64 / flow.unhindered_bytes as f64;
             let rate = self.links.path_rate(flow.source, flow.destination) as f64 * share;
             let work = (self.model)(vm, rate as u64);
-            (*precopy_bytes, flow.total_bytes) =
-                (work.precopy_bytes, work.precopy_bytes + work.postcopy_bytes);
+            *precopy_bytes = work.precopy_bytes + *disk_bytes;
+            flow.total_bytes = *precopy_bytes + work.postcopy_bytes;
         }
         let stats = &mut migration.stats;
         let has_sent = stats.sent_bytes != flow.sent_bytes;
@@ -138,6 +162,7 @@ impl<'a> Hosts<'a> {
 
         if flow.setup_ms == 0 && flow.remaining_bytes() == 0 {
             migration.phase = Phase::Completed;
+            self.agents[flow.destination].take_up_seed(&vm.name);
             self.publish(migration, None, Some(VmState::Running));
         } else if flow.sent_bytes >= *precopy_bytes && migration.phase == Phase::Active {
             migration.phase = Phase::PostcopyActive;

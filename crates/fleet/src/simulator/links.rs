@@ -2,13 +2,14 @@
 //!
 //! Of a host's migrations, those whose path is on trial get its link first, then those bound for a
 //! slower link, then the oldest. An uplink that is full is shared out in proportion, as by TCP.
+//! Seeds take their bandwidth before any migration. A real source has them yield, but a destination cannot.
 
 use rustc_hash::FxHashSet;
 
 /// A source has measured a path once it has kept it full for this long.
 const MEASURING_MS: u64 = 100;
 
-/// The time and bytes that one move takes.
+/// The time and bytes that one move takes, but for its local disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
     /// The time before the move's first byte.
@@ -17,10 +18,6 @@ pub struct Work {
     pub precopy_bytes: u64,
     /// Bytes on the wire after the switchover.
     pub postcopy_bytes: u64,
-    /// The part of `precopy_bytes` that is a local disk. It goes first.
-    pub disk_bytes: u64,
-    /// The most bytes a second at which that is copied, whatever the link.
-    pub disk_rate: u64,
 }
 
 /// One migration's bytes. Hosts go by their indices.
@@ -30,9 +27,8 @@ pub(super) struct Flow {
     pub destination: usize,
     pub setup_ms: u64,
     pub total_bytes: u64,
-    /// See [`Work::disk_bytes`].
-    pub disk_bytes: u64,
-    pub disk_rate: u64,
+    /// Set for a seed, to the most bytes a second that it may send.
+    pub seed_rate: Option<u64>,
     pub sent_bytes: u64,
     /// What the flow would have sent by now, had no uplink been full.
     pub unhindered_bytes: u64,
@@ -51,10 +47,7 @@ impl Flow {
 
     /// The most that the flow has to offer in `ms`.
     fn offer(&self, ms: u64) -> u64 {
-        match self.sent_bytes < self.disk_bytes {
-            true => bytes_in(ms, self.disk_rate).min(self.remaining_bytes()),
-            false => self.remaining_bytes(),
-        }
+        self.seed_rate.map_or(u64::MAX, |rate| bytes_in(ms, rate)).min(self.remaining_bytes())
     }
 }
 
@@ -86,7 +79,11 @@ impl Links {
     pub fn carry(&mut self, mut flows: Vec<&mut Flow>, ms: u64) {
         flows.sort_by_cached_key(|it| {
             let is_judged = self.judged.contains(&(it.source, it.destination));
-            (is_judged, is_judged && self.rates[it.destination] >= self.rates[it.source])
+            (
+                it.seed_rate.is_none(),
+                is_judged,
+                is_judged && self.rates[it.destination] >= self.rates[it.source],
+            )
         });
         let mut budgets = Vec::from_iter(self.rates.iter().map(|&rate| bytes_in(ms, rate)));
         let mut grants = self.share_links(&flows, budgets.clone(), ms);
@@ -125,7 +122,8 @@ impl Links {
             let bytes = path_allows.min(budgets[source]).min(flow.offer(ms));
             budgets[source] -= bytes;
             received[destination] += bytes;
-            let is_first_on_path = bytes > 0 && busy.insert((source, destination));
+            let is_first_on_path =
+                bytes > 0 && flow.seed_rate.is_none() && busy.insert((source, destination));
             Grant { bytes, fills_path: is_first_on_path && setup_ms == 0 && bytes == path_allows }
         };
         flows.iter().map(grant).collect()

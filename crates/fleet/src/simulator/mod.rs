@@ -16,7 +16,10 @@ mod network_tests;
 #[cfg(test)]
 mod placement_tests;
 #[cfg(test)]
+mod preparation_tests;
+#[cfg(test)]
 mod rebalance_tests;
+mod seeds;
 #[cfg(test)]
 mod shutdown_tests;
 #[cfg(test)]
@@ -31,6 +34,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{MemoryStats, Report};
 use decant_api::controller::StartVm;
+use decant_api::preparation::{SeedCounts, StartPreparation};
 use decant_api::rollout::HostLoad;
 use decant_api::traits::{DomainNeeds, TraitKind};
 use decant_api::{Migration, Phase, Vm, VmSpec, VmState};
@@ -41,6 +45,7 @@ use agent::{Agent, Message};
 pub use forecast::{forecast, forecast_with};
 use hosts::Hosts;
 pub use links::Work;
+pub use seeds::DiskCosts;
 
 /// When nothing changes, the fleet is given a step this often, or after this many short ticks.
 const IDLE_STEP_MS: u64 = 5_000;
@@ -105,6 +110,11 @@ impl<'a> FleetSimulator<'a> {
         for order in &orders {
             refusals.push(match order {
                 Order::Move(outgoing) => self.hosts.start(&outgoing.attempt).err(),
+                Order::Seed(outgoing) => self.hosts.order_seed(&outgoing.order).err(),
+                Order::DropSeed { host, vm } => {
+                    self.hosts.drop_seed(host, vm);
+                    None
+                }
                 Order::Repair { repair: Repair::Cancel(id), .. } => {
                     self.hosts.cancel(*id);
                     None
@@ -120,7 +130,8 @@ impl<'a> FleetSimulator<'a> {
                 _ => None,
             });
         }
-        self.refused_moves += refusals.iter().flatten().count();
+        let refused = orders.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_some());
+        self.refused_moves += refused.filter(|(order, _)| matches!(order, Order::Move(_))).count();
         self.hosts.pass(ms);
         self.now_ms += ms;
         self.deliver_reports();
@@ -134,6 +145,17 @@ impl<'a> FleetSimulator<'a> {
             }
         }
         orders
+    }
+
+    /// Starts a preparation, and lets time pass until no seed is left to copy.
+    pub fn prepare(&mut self, request: StartPreparation, tick_ms: u64) -> Result<(), state::Error> {
+        self.fleet.note_time(self.now_ms);
+        self.fleet.prepare(request)?;
+        let is_copying = |counts: SeedCounts| counts.copying + counts.queued > 0;
+        while is_copying(self.fleet.preparation()?.counts) {
+            self.tick(tick_ms);
+        }
+        Ok(())
     }
 
     fn shut_down_domain(&mut self, uuid: &str) {
@@ -250,6 +272,16 @@ impl<'a> FleetSimulator<'a> {
     /// Limits what each rack can send to the others, and receive from them. The controller is not told.
     pub fn set_uplink_rate(&mut self, rate: u64) {
         self.hosts.links.uplink_rate = Some(rate);
+    }
+
+    /// Says what copying local disks costs. By default they cross the link once, and seeds are never stale.
+    pub fn set_disk_costs(&mut self, costs: DiskCosts) {
+        self.hosts.disk_costs = costs;
+    }
+
+    /// The data of local disks that moves have had to send, since no seed had it.
+    pub fn moved_disk_bytes(&self) -> u64 {
+        self.hosts.moved_disk_bytes
     }
 
     /// Fails a host's migrations that are still in precopy.

@@ -44,7 +44,12 @@ fn rollout(of_b: Option<Traits>) -> Forecast {
     let host = |it: &Report| (it.host.clone(), HostIntent::new(([0; 4], 0).into(), None));
     let intent = Intent { hosts: reports.iter().map(host).collect(), ..Intent::default() };
     let rollout = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
-    forecast(intent, reports, DryRun { rollout, link_rate: 1 << 30, patch_ms: 9 }).unwrap()
+    forecast(
+        intent,
+        reports,
+        DryRun { rollout, link_rate: 1 << 30, patch_ms: 9, preparation: None },
+    )
+    .unwrap()
 }
 
 #[test]

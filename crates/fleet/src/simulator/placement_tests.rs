@@ -77,6 +77,7 @@ fn disks_that_are_on_their_way_take_up_a_hosts_space() {
         report.free_disk = vec![FreeDisk { directories: vec!["/images".into()], free_mib: 100 }];
     }
     let mut simulator = at_rest((intent, reports));
+    simulator.set_disk_costs(DiskCosts { ratio: 0.01, ..DiskCosts::default() });
     let reason = simulator.drain_a().unwrap_err();
     assert!(reason.contains("40 MiB of disk to spare in `/images`, not 60 MiB"), "{reason}");
     assert_eq!(simulator.hosts_of_vms("a"), "abc");
@@ -321,8 +322,12 @@ fn half_empty_night(policy: Policy) -> (usize, usize, usize) {
     let (intent, mut reports) = fleet(&[(8, &[1, 1, 1, 1][..]); 10]);
     give_cpus(&mut reports, "0 1 2 3", 2);
     let rollout = StartRollout { hosts: Vec::new(), policy };
-    let forecast =
-        forecast(intent, reports, DryRun { rollout, link_rate: 1 << 20, patch_ms: 9000 }).unwrap();
+    let forecast = forecast(
+        intent,
+        reports,
+        DryRun { rollout, link_rate: 1 << 20, patch_ms: 9000, preparation: None },
+    )
+    .unwrap();
     assert_eq!(forecast.fullest, forecast.busiest);
     (forecast.fullest.map_or(0, |load| load.vms), forecast.peak_unavailable, forecast.blocked.len())
 }

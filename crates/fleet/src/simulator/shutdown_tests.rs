@@ -75,7 +75,7 @@ fn a_rollout_shuts_the_domain_down_last_and_finishes_only_once_it_runs_again() {
     let ((intent, mut reports), rollout) =
         (site(|_| ()), StartRollout { hosts: vec![], policy: policy() });
     reports.iter_mut().for_each(|it| it.scanned_us = Some(0));
-    let request = DryRun { rollout, link_rate: 1 << 20, patch_ms: 1000 };
+    let request = DryRun { rollout, link_rate: 1 << 20, patch_ms: 1000, preparation: None };
     assert_eq!(forecast(intent, reports, request).unwrap().blocked, []);
 }
 

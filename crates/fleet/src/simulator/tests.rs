@@ -196,8 +196,12 @@ fn room_is_made_when_no_host_has_it() {
 #[test]
 fn a_forecast_moves_each_vm_once_if_a_host_is_spare() {
     let (intent, reports) = fleet(&[(9, &[4, 4]), (9, &[4, 4]), (9, &[])]);
-    let request =
-        DryRun { rollout: StartRollout::default(), link_rate: LINK_RATE, patch_ms: 100_000 };
+    let request = DryRun {
+        rollout: StartRollout::default(),
+        link_rate: LINK_RATE,
+        patch_ms: 100_000,
+        preparation: None,
+    };
     let forecast = forecast(intent, reports, request).unwrap();
     assert_eq!((forecast.patches.len(), forecast.moves.len(), forecast.blocked.len()), (3, 4, 0));
     // Three patches and two drains, one after another.
@@ -208,7 +212,7 @@ fn a_forecast_moves_each_vm_once_if_a_host_is_spare() {
 fn two_drains_do_not_share_a_destination_if_each_can_have_its_own() {
     let hosts = fleet(&[(9, &[3, 2]), (9, &[3, 1]), (9, &[]), (9, &[])]);
     let rollout = StartRollout { hosts: vec!["a".into(), "b".into()], ..StartRollout::default() };
-    let request = DryRun { rollout, link_rate: LINK_RATE, patch_ms: 1000 };
+    let request = DryRun { rollout, link_rate: LINK_RATE, patch_ms: 1000, preparation: None };
     let moves = forecast(hosts.0, hosts.1, request).unwrap().moves;
     let paths: BTreeSet<_> = moves.iter().map(|it| (&it.source, &it.destination)).collect();
     let destinations: BTreeSet<_> = paths.iter().map(|path| path.1).collect();

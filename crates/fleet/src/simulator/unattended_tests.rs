@@ -175,9 +175,12 @@ fn a_dry_run_counts_the_canarys_time_and_takes_the_kernel_to_be_right() {
     let duration_ms = |policy| {
         let ((intent, reports), rollout) =
             (fleet(&HOSTS), StartRollout { hosts: Vec::new(), policy });
-        let forecast =
-            forecast(intent, reports, DryRun { rollout, link_rate: 1 << 20, patch_ms: MINUTE_MS })
-                .unwrap();
+        let forecast = forecast(
+            intent,
+            reports,
+            DryRun { rollout, link_rate: 1 << 20, patch_ms: MINUTE_MS, preparation: None },
+        )
+        .unwrap();
         assert_eq!((forecast.patches.len(), forecast.blocked), (10, vec![]));
         forecast.duration_ms
     };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use decant_api::agent::Attempt;
 use decant_api::overview::MigrationSummary;
@@ -15,7 +16,8 @@ use decant_api::{
 use serde::{Deserialize, Serialize};
 
 use super::hosts::last_words::{Silence, Testimony};
-use super::{BootMark, Night};
+use super::{BootMark, Night, PreparationIntent};
+use crate::planner;
 
 /// The whole content of the store.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -40,6 +42,8 @@ pub struct Intent {
     pub past_turns: BTreeMap<(u64, String), PastTurn>,
     /// The latest rebalance.
     pub rebalance: Option<RebalanceIntent>,
+    /// The latest preparation.
+    pub preparation: Option<PreparationIntent>,
     /// The final outcomes of the migrations that an agent may still report.
     pub outcomes: BTreeMap<MigrationId, Outcome>,
     /// The moves that were ordered, and have no final outcome yet.
@@ -70,6 +74,7 @@ impl Intent {
                 set_or_remove(&mut self.past_turns, (id, host), turn)
             }
             Change::Rebalance(rebalance) => self.rebalance = Some(rebalance),
+            Change::Preparation(preparation) => self.preparation = Some(*preparation),
             Change::Witnesses(witnesses) => self.witnesses = witnesses,
             Change::Silence(name, it) => set_or_remove(&mut self.silences, name, it.map(|it| *it)),
             Change::HistoryGap(cursor) => self.history_gap = cursor,
@@ -416,6 +421,12 @@ pub struct HostIntent {
     /// The brownout goal of that drain, in place of each VM's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_brownout_ms: Option<u64>,
+    /// The host is one of the preparation's, and has not been emptied since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_prepared: bool,
+    /// How the preparation means it to be emptied.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned_turn: Option<Arc<planner::Turn>>,
     /// The host's step in the latest rollout. `None` until that takes the host out of service.
     #[serde(rename = "turn")]
     pub rollout_step: Option<RolloutStep>,
@@ -509,6 +520,8 @@ impl HostIntent {
             is_consolidating: false,
             consolidation: None,
             max_brownout_ms: None,
+            is_prepared: false,
+            planned_turn: None,
             rollout_step: None,
             outdated: false,
             has_outdated_vms: false,
@@ -556,6 +569,10 @@ impl HostIntent {
         let Some(RolloutStep::Failed { reason }) = &self.rollout_step else { return false };
         let is_before_turn = ["it was not patched", "install"].iter().any(|it| reason.contains(it));
         self.cordoned && is_unstarted(&self.turn) && !is_before_turn
+    }
+
+    pub(super) fn leave_preparation(&mut self) {
+        (self.is_prepared, self.planned_turn) = (false, None);
     }
 
     /// Sets the cordon, which no rollout then lifts.
@@ -736,6 +753,8 @@ pub enum Change {
     PastTurn(u64, String, Option<PastTurn>),
     /// Replaces the rebalance.
     Rebalance(RebalanceIntent),
+    /// Replaces the preparation.
+    Preparation(Box<PreparationIntent>),
     /// Replaces [`Intent::witnesses`].
     Witnesses(BTreeMap<String, u64>),
 }

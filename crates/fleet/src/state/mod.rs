@@ -41,6 +41,7 @@ pub use intent::{
     RebalanceIntent, RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
 pub use jobs::nights::Night;
+pub use jobs::preparation::PreparationIntent;
 use jobs::rollout::archive::Archive;
 pub use jobs::rollout::hooks::{HookEnd, HookRun, Hooks};
 use jobs::rollout::pace::Curfew;
@@ -92,6 +93,8 @@ pub struct Fleet {
     fitted_timeout_ms: Option<u64>,
     rebalance: Option<RebalanceIntent>,
     rebalancing: jobs::rebalance::Progress,
+    preparation: Option<PreparationIntent>,
+    preparing: jobs::preparation::Progress,
     /// See [`Intent::witnesses`].
     witnesses: BTreeMap<String, u64>,
     /// See [`Self::handle_repeated_claim`].
@@ -156,6 +159,8 @@ impl Fleet {
             fitted_timeout_ms: None,
             rebalance: intent.rebalance,
             rebalancing: jobs::rebalance::Progress::default(),
+            preparation: intent.preparation,
+            preparing: Default::default(),
             witnesses: intent.witnesses,
             has_heeded_repeated_claim: false,
             hooks: Hooks::default(),
@@ -360,6 +365,7 @@ impl Fleet {
         self.watch_patched_hosts(now_ms);
         let handovers = self.advance_rollout(now_ms);
         let shutdowns = self.advance_shutdowns();
+        self.advance_preparation();
         // The plan below covers every change so far. Changes that the plan itself makes set the
         // flag again.
         self.needs_step = false;
@@ -376,6 +382,7 @@ impl Fleet {
             }
         }
         self.advance_rebalance(&mut orders);
+        self.order_seeds(&mut orders);
         orders
     }
 

@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use decant_api::agent::{Attempt, Outgoing, Report, StreamPort, counter_limit};
+use decant_api::agent::{Attempt, Outgoing, StreamPort, counter_limit};
+use decant_api::seeds::OutgoingSeed;
 use decant_api::steps::StepOrder;
 use decant_api::{Failure, Migration, MigrationId, Parameters, Stats, VmOutcome, VmSpec};
 use rand::RngExt;
@@ -19,6 +20,15 @@ pub enum Order {
     /// Tell the destination, then the source. If the source does not accept, cancel at the
     /// destination.
     Move(Box<Outgoing>),
+    /// Tell the destination of a seed, then its source. A refusal of the kind `Host` is a host's own.
+    Seed(Box<OutgoingSeed>),
+    /// Have a host end its order for a VM's seed, and remove the seed.
+    DropSeed {
+        /// The host.
+        host: String,
+        /// The VM.
+        vm: String,
+    },
     /// Clear up after a move that went wrong.
     Repair {
         /// The host to command.
@@ -93,6 +103,7 @@ impl Fleet {
                 self.settle_outcomes(source);
                 self.retire_if_unlisted(*id, true);
             }
+            Order::Seed(_) | Order::DropSeed { .. } => self.note_seed_answer(order, refusal),
             Order::Repair { host, repair } => {
                 self.repairing.retain(|other| other != order);
                 self.note_power_answer(host, repair, refusal.map(|it| it.message));
@@ -165,10 +176,9 @@ impl Fleet {
     ) -> Outgoing {
         let copy = self.hosts[source].live_copy(vm).expect("the planner saw this copy");
         let report = self.hosts[destination].report.as_ref().expect("a destination has reported");
-        let Report { highest_epoch, stream_port, .. } = *report;
         // The destination may remember an earlier VM of this name, whose first epoch came from a
         // faster clock.
-        let remembered = [self.moves.last_epoch(vm), highest_epoch].into_iter();
+        let remembered = [self.moves.last_epoch(vm), report.highest_epoch].into_iter();
         let plausible = remembered.filter(|&epoch| epoch <= counter_limit(self.now_ms));
         let parameters =
             parameters.unwrap_or_else(|| self.parameters_for(&copy.spec, &self.hosts[source]));
@@ -191,11 +201,16 @@ impl Fleet {
         // The order may have overtaken an earlier controller's.
         self.settle_outcomes(source);
         self.host_mut(source).departing.push(vm.into());
-        let host = self.host_mut(destination);
-        host.expected.push(attempt.vm.clone());
-        let ip = host.intent.migration_address.unwrap_or(host.intent.address.ip());
+        self.host_mut(destination).expected.push(attempt.vm.clone());
         hosts.iter().for_each(|host| self.refresh_occupants(host, &[vm]));
-        Outgoing { attempt, address: SocketAddr::new(ip, stream_port) }
+        Outgoing { attempt, address: self.stream_address(destination) }
+    }
+
+    /// Where a host that has reported takes migration connections.
+    pub(super) fn stream_address(&self, name: &str) -> SocketAddr {
+        let HostRecord { intent, report, .. } = &self.hosts[name];
+        let port = report.as_ref().expect("a destination has reported").stream_port;
+        SocketAddr::new(intent.migration_address.unwrap_or(intent.address.ip()), port)
     }
 
     /// A host's stream port, if that is on a migration network.

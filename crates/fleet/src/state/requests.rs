@@ -76,6 +76,15 @@ pub enum Error {
     #[error("no rebalance is under way; see `decant rebalance --help`")]
     NoRebalance,
     #[error(
+        "no disks are being copied ahead; `--prepare` on `decant host drain` or `decant rollout start` begins that"
+    )]
+    NoPreparation,
+    #[error(
+        "disks are being copied ahead of {0}, and there is one preparation at a time; see `decant preparation status`, \
+         or give those copies up with `decant preparation cancel`"
+    )]
+    OtherPreparation(&'static str),
+    #[error(
         "the last rollout is still at work; see `decant rollout status`. Abort it or wait; \
          even after an abort, the hosts that are being patched must return or time out"
     )]
@@ -133,7 +142,7 @@ impl From<Error> for Problem {
         let kind = match error {
             Invalid(_) => ProblemKind::Invalid,
             NoSuchHost(_) | NoSuchVm(_) | NoSuchMigration(_) | NoSuchRollout(_) | NoRollout
-            | NoRebalance => ProblemKind::NotFound,
+            | NoRebalance | NoPreparation => ProblemKind::NotFound,
             NoRoom { .. } => ProblemKind::NoRoom,
             Silent { .. }
             | Unknown { .. }

@@ -46,7 +46,7 @@ impl TraitSets {
 
 impl Fleet {
     pub(super) fn snapshot(&self, now_ms: u64) -> Snapshot<'_> {
-        let installs_first = self.installs_first();
+        let (installs_first, uses_turns) = (self.installs_first(), self.uses_turns());
         let hosts = self.patch_statuses().map(|(name, host, patch)| planner::Host {
             name,
             key: Key::of(name),
@@ -64,6 +64,8 @@ impl Fleet {
             capacity_mib: host.capacity_mib(),
             max_brownout_ms: self.brownout_goal(host),
             report: host.report.as_ref().unwrap_or(&NO_REPORT),
+            free_disk: host.report.as_ref().map_or(&[][..], |it| &it.free_disk).into(),
+            turn: host.intent.planned_turn.as_deref().filter(|_| uses_turns),
             copies: host.copies(),
             occupancy: self.with_departures(name, host, host.intent.drain),
         });

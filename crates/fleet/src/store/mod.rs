@@ -1,7 +1,7 @@
 //! Keeps operators' intent, and decides which controller leads.
 //!
 //! Records are JSON under plain keys: `term`, `saves`, `gaps`, `last-words-term`, `witnesses`,
-//! `history-gap`, `rollout`, `rebalance`, `terms/TERM`, `hosts/NAME`, `silences/HOST`, `vms/NAME`,
+//! `history-gap`, `rollout`, `rebalance`, `preparation`, `terms/TERM`, `hosts/NAME`, `silences/HOST`, `vms/NAME`,
 //! `boots/NAME`, `rules/UUID-OR-NAME`, `orders/ID`, `outcomes/ID`, `told-ends/CURSOR`,
 //! `past-rollouts/ID` and `past-turns/ID/HOST`.
 
@@ -48,6 +48,7 @@ const ROLLOUT: &str = "rollout";
 const PAST_ROLLOUTS: &str = "past-rollouts/";
 const PAST_TURNS: &str = "past-turns/";
 const REBALANCE: &str = "rebalance";
+const PREPARATION: &str = "preparation";
 const HOSTS: &str = "hosts/";
 const VMS: &str = "vms/";
 const BOOTS: &str = "boots/";
@@ -346,6 +347,7 @@ fn record(change: Change) -> Record {
             (format!("{PAST_TURNS}{id}/{host}"), it.as_ref().map(encode))
         }
         Change::Rebalance(it) => (REBALANCE.into(), Some(encode(&it))),
+        Change::Preparation(it) => (PREPARATION.into(), Some(encode(&it))),
         Change::Silence(name, it) => (format!("{SILENCES}{name}"), it.as_ref().map(encode)),
         Change::HistoryGap(cursor) => number(HISTORY_GAP, cursor),
         Change::Witnesses(it) => (WITNESSES.into(), Some(encode(&it))),
@@ -401,6 +403,7 @@ impl Contents {
                 ))
             }
             REBALANCE => intent.apply(Change::Rebalance(from_slice(json)?)),
+            PREPARATION => intent.apply(Change::Preparation(from_slice(json)?)),
             HOSTS => intent.apply(Change::Host(name.into(), from_slice(json)?)),
             VMS => intent.apply(Change::Vm(name.into(), boxed(from_slice(json)?))),
             BOOTS => intent.apply(Change::Boot(name.into(), boxed(from_slice(json)?))),

@@ -12,6 +12,7 @@ use decant_api::controller::{
 use decant_api::events::{Event, Resume};
 use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, PastMoveQuery, VmQuery};
 use decant_api::overview::{Overview, Sample};
+use decant_api::preparation::{Preparation, StartPreparation};
 use decant_api::rebalance::{Rebalance, RebalancePlan, StartRebalance};
 use decant_api::report::{NightReport, PastMove, ReportQuery};
 use decant_api::rollout::{
@@ -256,6 +257,15 @@ routes! {
     /// Say that a host is patched
     PATCH_DONE = POST "/v2/rollout/done/{host}" as OPERATOR_COMMAND,
         fn patch_done(host: &str) gives_nothing;
+
+    /// Show the latest preparation, and its seeds
+    PREPARATION = GET "/v2/preparation" as OPERATOR_READ, fn preparation() gives Preparation;
+    /// Start to copy local disks ahead of a drain or a rollout
+    PREPARE = POST "/v2/preparation" as FLEET_COMMAND,
+        fn prepare(; takes StartPreparation) gives Preparation;
+    /// Cancel the preparation, and remove its seeds
+    CANCEL_PREPARATION = POST "/v2/preparation/cancel" as OPERATOR_COMMAND,
+        fn cancel_preparation() gives Preparation;
 
     /// Show the latest rebalance
     REBALANCE = GET "/v2/rebalance" as OPERATOR_READ, fn rebalance() gives Rebalance;

@@ -20,6 +20,7 @@ const DELAY_MS: u64 = 60_000;
 const MAX_VMS_PER_HOST: usize = 250;
 
 pub struct Churn {
+    start_ms: u64,
     per_ms: f64,
     loads: Loads,
     random: Generator,
@@ -32,8 +33,17 @@ pub struct Churn {
 }
 
 impl Churn {
-    pub fn new(per_ms: f64, loads: Loads, random: Generator) -> Self {
-        Self { per_ms, loads, random, due: VecDeque::new(), deleted: 0, created: 0, refused: 0 }
+    pub fn new(start_ms: u64, per_ms: f64, loads: Loads, random: Generator) -> Self {
+        Self {
+            start_ms,
+            per_ms,
+            loads,
+            random,
+            due: VecDeque::new(),
+            deleted: 0,
+            created: 0,
+            refused: 0,
+        }
     }
 
     /// Deletes and creates the VMs that are due, and notes that among those that are `alive`.
@@ -44,7 +54,7 @@ impl Churn {
         alive: &mut HashSet<String>,
     ) {
         let now_ms = simulator.now_ms();
-        while (self.deleted + 1) as f64 <= now_ms as f64 * self.per_ms {
+        while (self.deleted + 1) as f64 <= (now_ms - self.start_ms) as f64 * self.per_ms {
             // Draws a place on a host until one is taken, so that every VM is as likely as any other.
             let host = hosts.choose(&mut self.random).expect("there are hosts");
             let copy = simulator.copies_on(host).get(self.random.random_range(..MAX_VMS_PER_HOST));

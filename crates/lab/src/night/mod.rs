@@ -16,6 +16,7 @@ mod spare;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use decant_api::agent::Attempt;
+use decant_api::preparation::{PreparationGoal, StartPreparation};
 use decant_api::rollout::{Stage, StartRollout, State};
 use decant_api::{Parameters, Phase, VmSpec, VmState};
 use decant_fleet::simulator::FleetSimulator;
@@ -46,6 +47,8 @@ const TAKEOVER_MS: u64 = 10_000;
 const PEAK_MS: u64 = 10_000;
 /// The spare capacity is accounted for at every so many ticks.
 const ACCOUNTING_TICKS: u64 = 5;
+/// While disks are copied ahead, a host waits up to this long between two seeds.
+const PREPARING_TICK_MS: u64 = 5000;
 const PROGRESS_MS: u64 = 10 * MINUTE_MS;
 const GIVE_UP_HOURS: f64 = 24.0;
 
@@ -73,6 +76,8 @@ struct Night {
     alive: HashSet<String>,
     /// The most moves that have been under way, and when.
     peak: (usize, u64),
+    /// When the disks had been copied ahead, and the rollout began.
+    prepared_ms: u64,
     /// When the canaries had passed, which starts the clock.
     start_ms: Option<u64>,
     /// The time for which each host's link has carried the moves that left it, once the clock ran.
@@ -94,18 +99,32 @@ fn play(scenario: Scenario, random: Generator, seed: u64) -> Result<Report, Inva
     let (mut simulator, loads) = site::stage(machines, costs);
     scenario.uplink_rate.inspect(|&rate| simulator.set_uplink_rate(rate as u64));
     let rollout = StartRollout { policy: policy.clone(), ..StartRollout::default() };
-    simulator.fleet.start_rollout(rollout, 0).map_err(Invalid::new)?;
+    if costs.is_prepared {
+        let goal = PreparationGoal::Rollout(rollout.clone().into());
+        simulator
+            .prepare(StartPreparation { goal, terms: scenario.terms }, PREPARING_TICK_MS)
+            .map_err(Invalid::new)?;
+    }
+    let prepared_ms = simulator.now_ms();
+    simulator.fleet.start_rollout(rollout, prepared_ms).map_err(Invalid::new)?;
     let alive: HashSet<_> = loads.borrow().keys().cloned().collect();
     let vms = alive.len();
     let floor_minutes = scenario.floor_ms.map(minutes);
-    let report = Report { simulation: true, floor_minutes, ..Report::default() };
+    let preparing_minutes = costs.is_prepared.then(|| minutes(prepared_ms));
+    let report = Report { simulation: true, floor_minutes, preparing_minutes, ..Report::default() };
     let mut night = Night {
         tick_ms: scenario.tick_ms,
         simulator,
+        prepared_ms,
         start_ms: None,
         sending_s: HashMap::new(),
         loads: loads.clone(),
-        churn: Churn::new(vms as f64 * scenario.churn / HOUR_MS, loads, generator([seed, 1])),
+        churn: Churn::new(
+            prepared_ms,
+            vms as f64 * scenario.churn / HOUR_MS,
+            loads,
+            generator([seed, 1]),
+        ),
         hosts: machines.iter().map(|machine| machine.name.clone()).collect(),
         scenario,
         random,
@@ -130,7 +149,7 @@ fn minutes(ms: u64) -> f64 {
 impl Night {
     fn goes_on(&self) -> bool {
         let running = self.simulator.fleet.rollout_state() == Some(&State::Running);
-        running && (self.simulator.now_ms() as f64) < GIVE_UP_HOURS * HOUR_MS
+        running && ((self.simulator.now_ms() - self.prepared_ms) as f64) < GIVE_UP_HOURS * HOUR_MS
     }
 
     fn tick(&mut self) {
@@ -231,9 +250,11 @@ impl Night {
     fn count_move(&mut self, Attempt { vm, source, destination, .. }: &Attempt) {
         let VmSpec { name, anti_affinity_group, .. } = vm;
         let costs = self.scenario.costs;
-        let work = self.loads.borrow()[name].work(costs);
+        let load = &self.loads.borrow()[name];
+        let work = load.work(costs);
         *self.sending_s.entry(source.clone()).or_default() +=
-            (work.precopy_bytes + work.postcopy_bytes) as f64 / costs.link_rate;
+            ((work.precopy_bytes + work.postcopy_bytes) as f64 + costs.disk_bytes(load))
+                / costs.link_rate;
         let mut others =
             self.simulator.copies_on(destination).iter().filter(|it| it.spec.name != *name);
         let is_breach = anti_affinity_group.is_some()
@@ -296,12 +317,16 @@ impl Night {
         let refusals = [self.simulator.refused_moves(), self.churn.refused];
         let start_ms = self.start_ms.unwrap_or(0);
         let clock_ms = self.simulator.now_ms() - start_ms;
+        let used_mib: u64 = self.scenario.machines.iter().map(site::Machine::used_mib).sum();
+        let disk_bytes = (used_mib << 20) as f64 * self.scenario.costs.disk_share;
         let phases = Phases::of(&rollout.hosts, start_ms, &self.sending_s);
         Report {
             ok: rollout.state == State::Finished && wrongs == [0; 3] && refusals == [0; 2],
             minutes: phases.back.last,
             end_minutes: minutes(clock_ms),
-            canary_minutes: minutes(start_ms),
+            canary_minutes: minutes(start_ms.saturating_sub(self.prepared_ms)),
+            moved_disk_share: (disk_bytes > 0.0)
+                .then(|| self.simulator.moved_disk_bytes() as f64 / disk_bytes),
             phases,
             moves_per_vm: self.moves as f64 / vms as f64,
             refused_moves: self.simulator.refused_moves(),

@@ -2,7 +2,7 @@
 //! against real drains.
 
 use decant_api::agent::MemoryStats;
-use decant_fleet::simulator::Work;
+use decant_fleet::simulator::{DiskCosts, Work};
 use decant_memory::PAGE_BYTES;
 
 use crate::clock::Seconds;
@@ -17,8 +17,6 @@ pub const SETUP_MS: u64 = 50;
 pub const DOMAIN_SETUP_MS: u64 = 1000;
 /// The time of memory that does not compress, over the link's own: frames, TLS, TCP, and gaps.
 pub const RANDOM_RATIO: f64 = 1.03;
-/// One local disk is copied at this rate: 4 GiB took 10.1 s, on a link of 25 Gbit/s.
-const DISK_RATE: u64 = 425_000_000;
 /// Precopy ends when what is left takes no longer than this, or a round has not halved it.
 const BRIEF: Seconds = 0.005;
 /// The time between an agent's samples of a guest.
@@ -31,14 +29,30 @@ pub struct Costs {
     pub link_rate: f64,
     /// The time that a byte of memory takes, over the link's own time for it.
     pub ratio: f64,
-    /// The bytes of local disk that go with each byte of memory. They are not compressed.
+    /// The bytes of local disk that go with each byte of memory.
     pub disk_share: f64,
+    /// What those cost.
+    pub disks: DiskCosts,
+    /// Whether they are copied ahead.
+    pub is_prepared: bool,
 }
 
 impl Costs {
     /// Memory that does not compress, and no local disks.
     pub fn plain(link_rate: f64) -> Self {
-        Self { link_rate, ratio: RANDOM_RATIO, disk_share: 0.0 }
+        Self {
+            link_rate,
+            ratio: RANDOM_RATIO,
+            disk_share: 0.0,
+            disks: DiskCosts::default(),
+            is_prepared: false,
+        }
+    }
+
+    /// The link's time that a guest's disks take in its move if all goes well, in bytes.
+    pub fn disk_bytes(&self, load: &Load) -> f64 {
+        let share = if self.is_prepared { self.disks.stale_share } else { 1.0 };
+        load.bytes * self.disk_share * share * self.disks.ratio
     }
 }
 
@@ -74,8 +88,8 @@ impl Writer {
 }
 
 impl Load {
-    /// The move has the link to itself, as the oldest of a host's does.
-    pub fn work(&self, Costs { link_rate, ratio, disk_share }: Costs) -> Work {
+    /// The move has the link to itself, as the oldest of a host's does. Its disks are not counted.
+    pub fn work(&self, Costs { link_rate, ratio, .. }: Costs) -> Work {
         let (mut round, mut sent) = (self.bytes, 0.0);
         // The share of each writer's set that the round sends.
         let mut dirty = vec![1.0; self.writers.len()];
@@ -93,13 +107,10 @@ impl Load {
             }
             round = missing;
         };
-        let disk_bytes = (self.bytes * disk_share * RANDOM_RATIO) as u64;
         Work {
             setup_ms: self.setup_ms,
-            precopy_bytes: disk_bytes + (sent * ratio) as u64,
+            precopy_bytes: (sent * ratio) as u64,
             postcopy_bytes: (missing * ratio) as u64,
-            disk_bytes,
-            disk_rate: DISK_RATE,
         }
     }
 

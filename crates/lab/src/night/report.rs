@@ -20,6 +20,10 @@ pub struct Report {
     pub end_minutes: f64,
     /// What the canaries took before that.
     pub canary_minutes: f64,
+    /// What copying the disks ahead took before those, if they were.
+    pub preparing_minutes: Option<f64>,
+    /// What the moves had to send of the local disks, over all their data. `None` if there are none.
+    pub moved_disk_share: Option<f64>,
     /// With perfect packing and each VM moved once, in whole turns, and without the hosts that never
     /// return. `None` if those use up the spare memory.
     pub floor_minutes: Option<f64>,
@@ -76,6 +80,15 @@ impl fmt::Display for Report {
             f,
             "besides       {canary_minutes:.1} min of canaries before it; given up on the rest after {end_minutes:.1}"
         )?;
+        if let Some(share) = self.moved_disk_share {
+            let ahead = self.preparing_minutes.map(|it| format!("copied ahead in {it:.0} min; "));
+            let percent = 100.0 * share;
+            writeln!(
+                f,
+                "local disks   {}moves sent {percent:.1}% of their data",
+                ahead.unwrap_or_default()
+            )?;
+        }
         writeln!(f, "{}", self.phases)?;
         writeln!(
             f,

@@ -3,14 +3,17 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use decant_api::Bandwidth;
+use decant_api::preparation::Terms;
 use decant_api::rollout::{Checks, Policy};
+use decant_fleet::simulator::DiskCosts;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::bounds::floor_ms;
 use super::draw::{self, HOSTS_PER_RACK, MIB_PER_GB};
 use super::model::{Costs, LINK_RATE, RANDOM_RATIO};
-use super::site::Machine;
+use super::site::{DISK_FILL, Machine};
 use crate::draw::Generator;
 use crate::workload::Invalid;
 
@@ -29,8 +32,10 @@ const UPLINK_RATE: f64 = 5.0 * LINK_RATE;
 /// what is created in about 80 seconds.
 const HEADROOM_GB: (u64, f64) = (512, 0.5);
 
-/// The share of a local disk that holds data.
-const DISK_FILL: f64 = 1.0 / 3.0;
+/// `bench disks` of random data at 25 Gbit/s, over the link's time.
+const DISK_RATIO: f64 = 1.2;
+/// The bytes that its prepared drain sends, in percent of the disks' data.
+const STALE_PERCENT: f64 = 5.0;
 
 /// Which night to simulate.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,9 +57,22 @@ pub struct Settings {
     /// A drain's time over its link's own, as `bench drain` gives it; what the guests write meanwhile comes on top
     #[arg(long, default_value_t = RANDOM_RATIO)]
     ratio: f64,
-    /// Give each VM a local disk of so many times its RAM, a third full, which is copied in its move
+    /// Give each VM a local disk of so many times its RAM, a third full
     #[arg(long, value_name = "TIMES", default_value_t = 0.0)]
     disks: f64,
+    /// A disk's time over its link's own, as `bench disks` gives it for random data
+    #[arg(long, value_name = "RATIO", default_value_t = DISK_RATIO)]
+    disk_ratio: f64,
+    /// What a move still sends to a fresh seed, in percent of the disk's data, as `bench disks` gives it
+    #[arg(long, value_name = "PERCENT", default_value_t = STALE_PERCENT)]
+    stale: f64,
+    /// The bandwidth at which the disks are copied ahead, as with `rollout start --prepare` [default: 5gbit]
+    #[arg(long, value_name = "RATE", value_parser = |text: &str| Bandwidth::try_from(text.to_owned()))]
+    bandwidth: Option<Bandwidth>,
+    /// Copy no disk ahead, and each in its move
+    // Shows what preparing gains: see journal/copying-ahead.md. Off because no operator would.
+    #[arg(long, conflicts_with = "bandwidth")]
+    unprepared: bool,
     /// The hosts that never return from their patch, in percent [default: 2, or 1 with --zone]
     #[arg(long, value_name = "PERCENT")]
     never_return: Option<f64>,
@@ -76,6 +94,8 @@ impl Settings {
             ("--spare", self.spare, 4.0..=90.0, ""),
             ("--ratio", self.ratio, 0.05..=20.0, ""),
             ("--disks", self.disks, 0.0..=100.0, ""),
+            ("--disk-ratio", self.disk_ratio, 0.05..=20.0, ""),
+            ("--stale", self.stale, 0.0..=90.0, ""),
             ("--never-return", self.never_return.unwrap_or(0.0), 0.0..=100.0, ""),
             ("--link-share", self.link_share, 0.01..=1.0, ""),
         ];
@@ -103,6 +123,8 @@ pub struct Scenario {
     pub machines: Vec<Machine>,
     pub costs: Costs,
     pub policy: Policy,
+    /// The terms on which disks are copied ahead, if they are.
+    pub terms: Terms,
     pub patch_ms: u64,
     pub uplink_rate: Option<f64>,
     /// The hosts that do not come back from their patch, unless they are canaries.
@@ -127,6 +149,7 @@ impl Scenario {
             machines,
             costs,
             policy: Policy::default(),
+            terms: Terms::default(),
             patch_ms,
             uplink_rate: None,
             never_return: HashSet::new(),
@@ -151,6 +174,8 @@ impl Scenario {
             link_rate: LINK_RATE * settings.link_share,
             ratio: settings.ratio,
             disk_share: settings.disks * DISK_FILL,
+            disks: DiskCosts { ratio: settings.disk_ratio, stale_share: settings.stale / 100.0 },
+            is_prepared: settings.disks > 0.0 && !settings.unprepared,
         };
         let plain = Self::plain(machines, costs, settings.away.as_millis() as u64);
         let checks = Checks { canaries: settings.canaries.into(), ..Checks::default() };
@@ -158,6 +183,12 @@ impl Scenario {
             tick_ms: TICK_MS,
             floor_ms: floor_ms(&plain.machines, costs, plain.patch_ms, &never_return),
             policy: Policy { checks, ..Policy::default() },
+            terms: Terms {
+                bandwidth: settings
+                    .bandwidth
+                    .map_or(plain.terms.bandwidth, |it| it.bytes_per_second),
+                ..plain.terms
+            },
             never_return,
             has_blips: true,
             ..plain

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use decant_api::overview::{Condition, HostSummary, Overview};
+use decant_api::preparation::{Preparation, PreparationState};
 use decant_api::rollout::Rollout;
 use decant_api::{Phase, VmState, word};
 use decant_http::Scrape;
@@ -37,6 +38,24 @@ pub(super) fn show(overview: &Overview, vms: &VmSnapshot, scrape: &Scrape) {
     if let Some(rollout) = &overview.rollout {
         show_rollout(rollout, scrape);
     }
+    if let Some(preparation) = &overview.preparation {
+        show_preparation(preparation, scrape);
+    }
+}
+
+fn show_preparation(preparation: &Preparation, scrape: &Scrape) {
+    let Preparation { state, counts, total_bytes, stale_bytes, expires_ms, .. } = preparation;
+    if !matches!(state, PreparationState::Copying | PreparationState::Ready) {
+        return;
+    }
+    let series = counts.by_stage().map(|(stage, count)| ([word(stage)], count as f64));
+    scrape.gauges("decant_seeds", "The seeds of the preparation under way.", ["stage"], series);
+    let help = "The data of the local disks that it copies ahead.";
+    scrape.gauge("decant_preparation_bytes", help, *total_bytes as f64);
+    let help = "The part of that which moves would have to copy now.";
+    scrape.gauge("decant_preparation_stale_bytes", help, *stale_bytes as f64);
+    let help = "When its seeds are removed.";
+    scrape.gauge("decant_preparation_expiry_timestamp_seconds", help, *expires_ms as f64 / 1e3);
 }
 
 fn show_hosts(hosts: &[HostSummary], scrape: &Scrape) {

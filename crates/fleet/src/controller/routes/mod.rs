@@ -3,6 +3,7 @@
 mod lists;
 mod metrics;
 mod placement;
+mod preparation;
 mod report;
 mod rollout;
 mod status;
@@ -71,6 +72,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) 
         .on(route::POSTCOPY, postcopy)
         .merge(lists::router())
         .merge(placement::router())
+        .merge(preparation::router())
         .merge(report::router())
         .merge(rollout::router())
         .merge(status::router(setup.clone()))

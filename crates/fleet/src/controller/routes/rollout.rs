@@ -90,7 +90,7 @@ async fn watch_dry_run(Leading(leader): Leading, Json(request): Json<DryRun>) ->
     lines(stream::unfold(Some((run, latest)), async |state| {
         let (mut run, latest) = state?;
         Some(match timeout(PROGRESS_INTERVAL, &mut run).await {
-            Ok(Ok(forecast)) => (DryRunProgress::Done(forecast), None),
+            Ok(Ok(forecast)) => (DryRunProgress::Done(forecast.into()), None),
             Ok(Err(ErrorResponse(problem))) => (DryRunProgress::Failed(problem), None),
             Err(_) => {
                 let progress = latest.borrow().clone();

@@ -21,7 +21,7 @@ macro_rules! asset {
     };
 }
 
-const PAGE: [(&str, &str, &str); 10] = [
+const PAGE: [(&str, &str, &str); 11] = [
     ("/", "text/html", include_str!("../../../page/index.html")),
     asset!("style.css", "text/css"),
     asset!("main.js", "text/javascript"),
@@ -29,6 +29,7 @@ const PAGE: [(&str, &str, &str); 10] = [
     asset!("rollout.js", "text/javascript"),
     asset!("migration.js", "text/javascript"),
     asset!("drain.js", "text/javascript"),
+    asset!("preparation.js", "text/javascript"),
     asset!("report.js", "text/javascript"),
     asset!("vms.js", "text/javascript"),
     asset!("show.js", "text/javascript"),

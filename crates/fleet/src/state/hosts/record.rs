@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use decant_api::agent::Report;
+use decant_api::seeds::HostSeeds;
 use decant_api::traits::TraitKind;
 use decant_api::{Failure, MigrationId, Vm, VmSpec, VmState};
 
@@ -249,7 +250,8 @@ impl HostRecord {
             || report.steps.is_some()
             || report.cloud != last.cloud
             || report.traits.is_some()
-            || report.unlisted != last.unlisted;
+            || report.unlisted != last.unlisted
+            || seeds_differ(report.seeds.as_ref(), last.seeds.as_ref());
         if let Some((new, old)) = report.traits.as_mut().zip(last.traits.as_ref()) {
             // An agent that has just started cannot tell its CPU yet. It is most likely the same.
             let cpu = old.0.get(&TraitKind::CpuFeature);
@@ -522,4 +524,12 @@ impl HostRecord {
     pub fn features(&self) -> &[String] {
         self.report.as_ref().map_or(&[], |report| &report.features)
     }
+}
+
+/// Whether a seed has come or gone, or is in another state. Its progress alone calls for no step.
+fn seeds_differ(new: Option<&HostSeeds>, old: Option<&HostSeeds>) -> bool {
+    let Some((new, old)) = new.zip(old) else { return new.is_some() != old.is_some() };
+    let [new_kept, old_kept] = [new, old].map(|it| it.kept.iter().map(|seed| seed.order));
+    let [new_sent, old_sent] = [new, old].map(|it| it.sending.iter().map(|it| (it.id, it.state)));
+    new_kept.ne(old_kept) || new_sent.ne(old_sent)
 }

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use decant_api::agent::{Delta, Report};
+use decant_api::seeds::{HostSeeds, SeedOrigin};
 use decant_api::steps::bound_lines;
 use decant_api::traits::{DomainNeeds, TraitKind, Traits};
 use decant_api::{Migration, Parameters, VmSpec, VmState};
@@ -91,12 +92,14 @@ pub(in crate::state) fn validate(
         verdicts,
         engine_refusals,
         steps,
+        seeds,
         ..
     } = &mut delta.report;
     steps
         .iter_mut()
         .flat_map(|steps| &mut steps.latest)
         .for_each(|run| bound_lines(&mut run.last_lines));
+    seeds.iter_mut().try_for_each(bound_seeds)?;
     untidy.truncate(MAX_VMS);
     never_ran.truncate(MAX_MIGRATIONS);
     doubts.truncate(MAX_VMS);
@@ -137,6 +140,19 @@ pub(in crate::state) fn validate(
         vm.reason.iter_mut().for_each(make_printable);
     }
     migrations.iter_mut().try_for_each(|view| validate_migration(view, reporter))
+}
+
+/// A host keeps the disks that it has set aside for ever, so it may have more seeds than VMs.
+fn bound_seeds(HostSeeds { kept, sending, .. }: &mut HostSeeds) -> Result<(), ReportError> {
+    kept.sort_by_key(|seed| seed.origin != SeedOrigin::Ahead);
+    kept.truncate(2 * MAX_VMS);
+    sending.truncate(MAX_VMS);
+    for seed in &mut *sending {
+        seed.total_bytes = seed.total_bytes.min(MAX_MIB << 20);
+        seed.why.iter_mut().for_each(make_printable);
+    }
+    let names = sending.iter().flat_map(|seed| [&seed.vm, &seed.destination]);
+    check_names(names.chain(kept.iter().map(|seed| &seed.vm)))
 }
 
 /// Traits that are out of bounds count as unknown. Cut short, they would rule the host out wrongly.

@@ -3,6 +3,7 @@
 pub(super) mod consolidation;
 pub(super) mod drain;
 pub(super) mod nights;
+pub(super) mod preparation;
 pub(super) mod rebalance;
 pub(super) mod rollout;
 pub(super) mod shutdowns;

@@ -139,7 +139,8 @@ impl Chaos {
             13..17 => self.orders.drain(..).for_each(|it| fleet.finished(&it, refusal.clone())),
             17 => {
                 let (intent, reports) = fleet.at_rest();
-                let request = DryRun { rollout, link_rate: 1 << 30, patch_ms: 9 };
+                let request =
+                    DryRun { rollout, link_rate: 1 << 30, patch_ms: 9, preparation: None };
                 let refusal = forecast(intent, reports, request).err().map(|it| it.to_string());
                 assert!(!refusal.unwrap_or_default().contains("too long"), "the dry run spins");
             }

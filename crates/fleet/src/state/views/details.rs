@@ -125,6 +125,7 @@ impl Fleet {
         let mut intent = Intent {
             hosts: hosts.collect(),
             rollout: self.rollout.clone(),
+            preparation: self.preparation.clone(),
             rules: (*self.rules).clone(),
             ..Intent::default()
         };

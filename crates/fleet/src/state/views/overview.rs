@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 
 use decant_api::controller::{Blocker, Drain};
 use decant_api::overview::{Condition, HostSummary, MigrationSummary, Overview, VmSummary};
+use decant_api::preparation::SeedStage;
 use decant_api::rollout::{Member, Stage, Turn};
 use decant_api::{Vm, VmState};
 
@@ -24,8 +25,13 @@ impl Fleet {
                 *turn = Turn::default();
             }
         }
+        let mut preparation = self.preparation().ok();
+        if let Some(preparation) = &mut preparation {
+            preparation.seeds.retain(|seed| seed.stage < SeedStage::Queued);
+        }
         Overview {
             now_ms,
+            preparation,
             hosts: self.host_summaries().collect(),
             unhealthy_vms: self.unhealthy_vms(),
             migrations: self.latest_migrations(),

@@ -63,7 +63,10 @@ impl Fleet {
             };
             is_running && self.lacks_install(host) && !host.is_installing() && may_install()
         };
-        let due = self.patch_statuses().filter(is_due).map(|(name, ..)| name.clone());
+        let mut due = Vec::from_iter(self.patch_statuses().filter(is_due));
+        // Hosts that follow an itinerary install in its order.
+        due.sort_by_key(|(_, host, _)| host.intent.planned_turn.as_ref().map(|turn| turn.rank));
+        let due = due.into_iter().map(|(name, ..)| name.clone());
         // A host that has died in its step must not hold up the others until its timeout.
         let at_work = installing.iter().filter(|name| !by_steps || self.is_reachable(name)).count();
         for name in Vec::from_iter(due.take(limit.saturating_sub(at_work))) {

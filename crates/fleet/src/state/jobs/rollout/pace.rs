@@ -70,14 +70,18 @@ impl Fleet {
 
     /// The median drain so far; or what the fullest host that is left needs, if that is more.
     fn expected_drain_ms(&self) -> u64 {
-        let drains = self.turns().filter_map(|it| it.drained_ms?.checked_sub(it.out_ms?));
         let due = self.patch_statuses().filter(|(.., patch)| *patch == Patch::Due);
         let fullest_mib = due.map(|(_, host, _)| host.live.1).max().unwrap_or(0);
-        percentile(drains, 50).unwrap_or(0).max(quickest_drain_ms(fullest_mib))
+        self.measured_drain_ms().unwrap_or(0).max(quickest_drain_ms(fullest_mib))
+    }
+
+    /// The median drain so far.
+    pub(in crate::state) fn measured_drain_ms(&self) -> Option<u64> {
+        percentile(self.turns().filter_map(|it| it.drained_ms?.checked_sub(it.out_ms?)), 50)
     }
 
     /// That percentile of the times from a handover to the first passed check.
-    fn measured_patch_ms(&self, percent: usize) -> Option<u64> {
+    pub(in crate::state) fn measured_patch_ms(&self, percent: usize) -> Option<u64> {
         percentile(self.times_away_ms(), percent)
     }
 

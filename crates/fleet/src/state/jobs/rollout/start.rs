@@ -23,8 +23,17 @@ pub(super) struct Choice {
 impl Fleet {
     /// Starts a rollout, unless the last one is still at work.
     pub fn start_rollout(&mut self, request: StartRollout, now_ms: u64) -> Result<(), Error> {
-        let StartRollout { hosts: mut named, policy } = request;
         self.check_no_rollout()?;
+        let hosts = self.chosen_hosts(&request)?;
+        self.begin_rollout(Choice { hosts, ..Choice::default() }, request.policy, now_ms)
+    }
+
+    /// The hosts that a request names or selects. None stands for all.
+    pub(in crate::state) fn chosen_hosts(
+        &self,
+        request: &StartRollout,
+    ) -> Result<Vec<String>, Error> {
+        let StartRollout { hosts: named, policy } = request;
         let selected = self.hosts_where(|host| matches(&policy.selector, &host.intent));
         if named.is_empty() && !policy.selector.is_empty() {
             if selected.is_empty() {
@@ -33,12 +42,12 @@ impl Fleet {
                         .into(),
                 ));
             }
-            named = selected;
+            return Ok(selected);
         } else if let Some(name) = named.iter().find(|name| selected.binary_search(name).is_err()) {
             self.known(name)?;
             return Err(Error::Invalid(format!("host `{name}` does not match the selector")));
         }
-        self.begin_rollout(Choice { hosts: named, ..Choice::default() }, policy, now_ms)
+        Ok(named.clone())
     }
 
     /// Starts a rollout of the hosts that an earlier one has left unpatched, with that one's policy.

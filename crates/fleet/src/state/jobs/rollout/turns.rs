@@ -310,6 +310,7 @@ impl Fleet {
         let has_hook = self.hooks.patches && reboot_order.is_none();
         let run = has_hook.then(|| self.order_hook(name, false));
         self.amend(name, |it| {
+            it.leave_preparation();
             it.reboot_order = reboot_order;
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
@@ -519,27 +520,19 @@ impl Fleet {
         let Some(rollout) = self.rollout.as_ref().filter(|it| it.ended_ms.is_none()) else {
             return Limits::default();
         };
-        let Policy { max_unavailable, max_unavailable_per_rack, moves_per_host, .. } =
-            rollout.policy;
         let is_held =
             self.curfew.bars_drains || self.distrusts_patch() || self.why_gate_is_shut().is_some();
+        let limits = limits_of(&rollout.policy);
         Limits {
-            max_unavailable: if rollout.state == State::Running && !is_held {
-                let canaries = Some(self.canaries_left()).filter(|&left| left > 0);
-                let canaries = canaries.map(|left| left.saturating_sub(self.canaries_on_trial()));
-                max_unavailable.into_iter().chain(canaries).min().unwrap_or(usize::MAX)
-            } else {
-                0
+            max_unavailable: match self.canaries_left() {
+                _ if rollout.state != State::Running || is_held => 0,
+                0 => limits.max_unavailable,
+                left => limits.max_unavailable.min(left.saturating_sub(self.canaries_on_trial())),
             },
-            max_unavailable_per_rack: max_unavailable_per_rack.unwrap_or(usize::MAX),
-            moves_out: moves_per_host,
-            links_per_uplink: rollout.policy.links_per_uplink,
-            headroom_mib: rollout.policy.headroom_mib.unwrap_or(0),
-            max_fill_percent: rollout.policy.max_fill_percent,
-            max_vcpu_percent: rollout.policy.max_vcpu_percent,
-            wanted_out: max_unavailable,
             loads_canaries: self.loads_canaries(),
             max_untried: self.max_untried(),
+            follows_itinerary: self.rolls_by_itinerary(),
+            ..limits
         }
     }
 
@@ -601,12 +594,27 @@ impl Fleet {
 
 impl HostRecord {
     /// Whether a rollout with these checks leaves the host out.
-    pub(super) fn has_patch(&self, Checks { kernel, skip_patched, .. }: &Checks) -> bool {
+    pub(in crate::state) fn has_patch(&self, Checks { kernel, skip_patched, .. }: &Checks) -> bool {
         *skip_patched && self.kernel() == kernel.as_deref() && !self.intent.has_bad_patch
     }
 }
 
-fn check_policy(policy: &Policy) -> Result<(), Error> {
+/// What a policy allows while nothing holds its rollout back.
+pub(in crate::state) fn limits_of(policy: &Policy) -> Limits {
+    Limits {
+        max_unavailable: policy.max_unavailable.unwrap_or(usize::MAX),
+        max_unavailable_per_rack: policy.max_unavailable_per_rack.unwrap_or(usize::MAX),
+        moves_out: policy.moves_per_host,
+        links_per_uplink: policy.links_per_uplink,
+        headroom_mib: policy.headroom_mib.unwrap_or(0),
+        max_fill_percent: policy.max_fill_percent,
+        max_vcpu_percent: policy.max_vcpu_percent,
+        wanted_out: policy.max_unavailable,
+        ..Limits::default()
+    }
+}
+
+pub(in crate::state) fn check_policy(policy: &Policy) -> Result<(), Error> {
     let Policy {
         max_unavailable,
         max_unavailable_per_rack,
