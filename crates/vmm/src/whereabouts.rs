@@ -38,6 +38,9 @@ pub enum Whereabouts {
     },
 }
 
+/// In a domain's own directory: where its QEMU serves an agent that seeds its disks' copies.
+pub const SEED_SOCKET: &str = "decant-seed";
+
 impl Whereabouts {
     /// Finds the VMM whose RAM file is `ram`, as a new agent would, and [waits for a turn](Vmm::await_turn).
     pub fn reach(&self, ram: &Path, find_domain: FindDomain) -> Result<Arc<dyn Vmm>, Error> {
@@ -64,13 +67,15 @@ impl Whereabouts {
         self.cut_relay(agent)
     }
 
-    /// Ends the streams that `agent` relays for the VMM. A QEMU that waits for one may answer no command.
+    /// Ends the streams that `agent` relays for the VMM, or reads its disks by. A QEMU that waits for one may answer no command.
     pub fn cut_relay(&self, agent: &Process) -> io::Result<()> {
         let Self::Domain { directory: Some(directory), .. } = self else { return Ok(()) };
+        let seeds = directory.join(SEED_SOCKET);
         let is_relayed = |socket: &UnixStream| {
             socket
                 .local_addr()
                 .is_ok_and(|own| own.as_pathname().and_then(Path::parent) == Some(directory))
+                || socket.peer_addr().is_ok_and(|peer| peer.as_pathname() == Some(&seeds))
         };
         for mut socket in sockets_of(agent)?.filter(is_relayed) {
             socket.shutdown(Shutdown::Both)?;

@@ -30,6 +30,10 @@ const REPLY_BLOCK_STATUS: u64 = 5;
 /// How much one request for a status covers. The guest's own requests may wait for it.
 const STATUS_BYTES: u64 = 1 << 30;
 
+/// How much one request reads. The reply fits in QEMU's socket, or a drain of its disks would wait for an
+/// agent that stands still, and the guest with it.
+const READ_BYTES: usize = 128 << 10;
+
 /// How much one request zeroes. Some storage must write all of it.
 const ZERO_BYTES: u64 = 256 << 20;
 
@@ -150,12 +154,15 @@ impl Client {
     }
 
     pub fn read_into(&mut self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        self.request(CMD_READ_WHOLE, 0, (offset, into.len() as u32))?;
-        let (_, length) = self.reply_header(REPLY_DATA)?;
-        if length != 8 + into.len() as u64 || self.number(8)? != offset {
-            return Err(io::ErrorKind::InvalidData.into());
+        for (part, offset) in into.chunks_mut(READ_BYTES).zip((offset..).step_by(READ_BYTES)) {
+            self.request(CMD_READ_WHOLE, 0, (offset, part.len() as u32))?;
+            let (_, length) = self.reply_header(REPLY_DATA)?;
+            if length != 8 + part.len() as u64 || self.number(8)? != offset {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            self.socket.read_exact(part)?;
         }
-        self.socket.read_exact(into)
+        Ok(())
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! The destination's end of the mirror: Prepare has QEMU export the copies by NBD, at a socket that
 //! only the relay reaches, and Finish ends that.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -105,12 +105,16 @@ impl Exported {
         let open = || Seedbed::open((flows, source), (qemu, sockets.path(Service::Nbd)), &copies);
         let seedbed = self.0.iter().all(|(export, ..)| export.can_seed).then(open).transpose()?;
         let (mut awaited, mut ticket) = (Awaited::new(), seedbed.as_ref().map(Seedbed::ticket));
-        for (Export { target, is_empty_overlay, older, .. }, disk, node) in self.0 {
+        for (Export { target, path, is_empty_overlay, older, .. }, disk, node) in self.0 {
             let base = chain_of(&disk).filter(|_| is_empty_overlay && older.is_none());
             let is_alone = !is_empty_overlay && disk.below.is_empty() && disk.on_network.is_empty();
-            // A blank image that is encrypted reads as noise.
-            let is_zeros =
-                is_alone && !disk.is_encrypted && ["raw", "qcow2"].contains(&&*disk.format);
+            // A blank image that is encrypted reads as noise. So may a volume that libvirt has just made, or the
+            // rest of a thin volume's chunk once part of that is written.
+            let is_device = fs::metadata(path).is_ok_and(|place| !place.is_file());
+            let is_zeros = is_alone
+                && !is_device
+                && !disk.is_encrypted
+                && ["raw", "qcow2"].contains(&&*disk.format);
             let seed = AwaitedSeed { ticket: ticket.take(), is_zeros, older };
             awaited.insert(
                 target,

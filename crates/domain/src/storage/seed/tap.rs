@@ -24,7 +24,7 @@ use crate::storage::nbd::{Client, Context};
 const MARKER: &str = "decant-seeding";
 
 /// It is there for as long as QEMU's NBD server is a seeding's.
-const SOCKET: &str = "decant-seed";
+const SOCKET: &str = decant_vmm::SEED_SOCKET;
 
 /// A bitmap must be disabled to be read, so a copy is.
 const COPY: &str = "decant-seed-copy";

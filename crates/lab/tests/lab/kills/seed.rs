@@ -180,6 +180,9 @@ pub fn every_kind_of_image_arrives_whole(options: Options) -> Result<()> {
         ("nbd-server-stop", ""),
     ];
     table.at(&guest, ("a", Before(Qmp("nbd-server-start"))), |mut release| {
+        // A device that was found blank is not known to stay so, and nor is a volume that libvirt makes.
+        let stray = "dd if=noise of=b.loop bs=1M count=1 seek=6 conv=notrunc";
+        rig.script("b", &format!("cd {LOCAL}; {stray}"))?;
         for (round, (command, word)) in (1..).zip(moments) {
             let held = table.relays[0].hold_for(Before(Qmp(command)), word);
             release.send(true)?;
