@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
+- [Keeping seeds](keeping-seeds.md): after a failure, on the way back and ahead; what may be overwritten, and when a bitmap is trusted.
 - [Hashing a base once](hashing-bases.md): on both hosts at a time, and kept under the change time.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
 - [Network disks and block devices](network-disks.md): the same name on the same machine, and a server that hangs.
@@ -307,6 +308,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [GD1](bug-gd1-data-file-in-a-later-header.md). A data file in a later header gives a guest a file of its destination.
 - [GD2](bug-gd2-neighbours-shared-file.md). An arriving domain can empty another domain's shared file.
 - [FR1](bug-fr1-own-name-passed-on.md). A call that repeated the domain's name was left to libvirt.
+- [FR7](bug-fr7-set-up-grows-with-the-square.md). A move's set-up grew with the square of its disks.
 - [GD3](bug-gd3-entity-in-the-log.md). A password that looks like an entity reaches the proxy's log.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
 - [GU2](bug-gu2-audit-stops.md). The audit trail stopped after 20 proxied moves an hour.

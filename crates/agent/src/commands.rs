@@ -9,6 +9,7 @@ mod power;
 mod proxied;
 mod rehearsal;
 mod resolve;
+mod seeds;
 mod set_up;
 mod steps;
 mod stop;
@@ -55,6 +56,7 @@ pub struct Agent {
     former_moves: FormerMoves,
     waiting: set_up::Waiting,
     disks: disks::Pending,
+    seeds: seeds::Orders,
     verdicts: Mutex<verdicts::Listed>,
     /// Lock it last.
     engines: Mutex<Engines>,
@@ -117,6 +119,7 @@ impl Agent {
             former_moves,
             waiting,
             disks: Default::default(),
+            seeds: Default::default(),
             verdicts: Default::default(),
             engines,
             scanned_us: Default::default(),
@@ -142,6 +145,7 @@ impl Agent {
                 _ = seconds.tick() => {
                     self.totals.lock().update();
                     self.expire_marks();
+                    self.end_seed_orders();
                     if self.has_abandoned_set_ups() {
                         let agent = self.clone();
                         BACKGROUND.run("end-set-up", move || agent.end_abandoned_set_ups(|_| true));
@@ -241,7 +245,7 @@ impl Agent {
             definitions: facts.definitions,
             qemu_version: facts.qemu_version,
             free_disk: facts.free_disk,
-            seeds: None,
+            seeds: self.report_seeds(),
             vmms: self.config.vmm.names(),
             vms,
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },

@@ -217,6 +217,18 @@ pub fn show_report(report: &Report, scrape: &Scrape) {
         "The space of the old files that decant has set aside here.",
         set_aside.iter().map(|it| it.bytes).sum::<u64>() as f64,
     );
+    let seeds = report.seeds.clone().unwrap_or_default();
+    let partial = seeds.kept.iter().filter(|seed| seed.expires_ms.is_some());
+    scrape.gauge(
+        "decant_agent_seed_bytes",
+        "The space that copies ahead, and the partial copies of failed moves, take or have booked here.",
+        partial.map(|seed| seed.bytes).sum::<u64>() as f64,
+    );
+    scrape.gauge(
+        "decant_agent_seed_stale_bytes",
+        "What the copies ahead of this host's disks lack.",
+        seeds.sending.iter().map(|seed| seed.stale_bytes).sum::<u64>() as f64,
+    );
 
     scrape.gauge(
         "decant_agent_undefined_domains",

@@ -13,6 +13,7 @@ use decant_api::agent::{
     Watermark,
 };
 use decant_api::disks::{ComparedFiles, Finding, Image};
+use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
@@ -68,6 +69,9 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::POSTCOPY, postcopy)
         .on(route::STOP_WAITING, stop_waiting)
         .on(route::SOURCE_LOST, source_lost)
+        .on(route::INCOMING_SEED, incoming_seed)
+        .on(route::OUTGOING_SEED, outgoing_seed)
+        .on(route::DROP_SEED, drop_seed)
         .on(route::OPENAPI, async || Json(route::openapi()))
         .on(METRICS, move |agent| scrape(agent, identity.clone()))
         .with_state(agent);
@@ -272,6 +276,21 @@ async fn arrival(
 
 async fn outgoing(access: Access, Json(outgoing): Json<Outgoing>) -> Reply<Migration> {
     access.run(move |agent| agent.outgoing(&outgoing)).await
+}
+
+async fn incoming_seed(access: Access, Json(order): Json<SeedOrder>) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.incoming_seed(&order)).await.map(drop)
+}
+
+async fn outgoing_seed(
+    access: Access,
+    Json(order): Json<OutgoingSeed>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.outgoing_seed(&order)).await.map(drop)
+}
+
+async fn drop_seed(access: Access, Path(name): Path<String>) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.drop_seed(&name)).await.map(drop)
 }
 
 async fn tidy(

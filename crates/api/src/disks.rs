@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::VmSpec;
+use crate::{MigrationId, VmSpec};
 
 /// How a refusal of a VM's disks begins. No other way of moving that VM there is safe either.
 pub const REFUSAL: &str = "its disks cannot go there";
@@ -141,6 +141,10 @@ pub enum Expected {
         /// Whether the source can seed the copy by the engine's streams, and so make use of an older one.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         can_seed: bool,
+        /// The completed moves that have brought the disk to the source, the latest first. The guest has outgrown
+        /// what they have left behind.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        lineage: Vec<MigrationId>,
     },
 }
 

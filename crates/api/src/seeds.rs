@@ -27,7 +27,8 @@ pub struct SeedOrder {
     pub source: String,
     /// The host that is to keep the seed.
     pub destination: String,
-    /// The most bytes a second that the source may send for this order and its others together.
+    /// The most bytes a second that the source may send for this order and its others together. The latest
+    /// order's counts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bandwidth: Option<u64>,
     /// For how many seconds the order holds. The seed is removed then.

@@ -76,6 +76,11 @@ pub use crate::storage::arriving::ArrivingDisks;
 pub use crate::storage::error::DiskError;
 pub use crate::storage::files::own_files::{SetAside, set_aside_files};
 pub use crate::storage::files::owners::DiskOwner;
+pub use crate::storage::kept::keeper::SeedKeeper;
+pub use crate::storage::kept::pass::seal_seeds;
+pub use crate::storage::kept::recordings::drop_recordings;
+pub use crate::storage::kept::sender::SeedSender;
+pub use crate::storage::kept::upkeep::{SeedFile, Stock, drop_seed};
 pub use crate::storage::proven_files::ProvenFiles;
 pub use crate::survey::{Activity, Found, Survey};
 pub use crate::traits::{Demands, HostFacts};
@@ -124,6 +129,12 @@ pub struct Libvirt {
     pub trust_peers: bool,
     /// Storage that no other host sees. A move copies the disks that are there.
     pub local_directories: Vec<PathBuf>,
+    /// For how many seconds the partial copy of a move that has failed is kept for a retry.
+    pub seed_s: u64,
+    /// A partial copy or an old disk's file that holds less is no seed.
+    pub seed_min_mib: u64,
+    /// Whether a guest that comes back has its disks copied over the ones that it has left here.
+    pub reuse_old_disks: bool,
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
     /// controller may.
     pub proxy_socket: Option<PathBuf>,
@@ -174,6 +185,10 @@ impl Default for Libvirt {
             trust_peers: false,
             // See `Self::default_local_directories`.
             local_directories: Vec::new(),
+            seed_s: 3600,
+            // Less is sent again in a fraction of a second.
+            seed_min_mib: 256,
+            reuse_old_disks: true,
             // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
             // (docs/openstack-lab.md). Off because no controller can then order this host's moves.
             // Set it where a cloud keeps its own record of where VMs are. See journal/proxy.md.

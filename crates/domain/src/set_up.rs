@@ -29,6 +29,9 @@ use crate::{LIBRARIES, Libvirt, check_no_mapped_file, find_qemu, read_status, ve
 
 const ACTION: &str = "begin its migration";
 
+/// A call of libvirt's takes 64 parameters. Prepare has one for each disk that is copied, and three more.
+const MAX_COPIED_DISKS: usize = 61;
+
 /// What a source is asked to set up.
 #[derive(Clone, Copy)]
 pub struct Request<'a> {
@@ -170,6 +173,15 @@ impl<'a> Request<'a> {
             }
             Vec::new()
         };
+        if mirrored.len() > MAX_COPIED_DISKS {
+            let why = format!(
+                "it has {} local disks, and libvirt lets a move name at most {MAX_COPIED_DISKS}; put \
+                 some on shared storage",
+                mirrored.len()
+            );
+            // A caller may leave the list to libvirt, which QEMU's stream can do too.
+            return Err(if self.order().is_some() { cannot_carry(why) } else { failed(why) });
+        }
 
         let (wishes, ask) = self.wishes(&sent);
         let is_callers = wishes.copies.is_some();

@@ -17,7 +17,6 @@ const POOL_GET_XML_DESC: Procedure = Procedure::remote(88);
 const VOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(95);
 const VOL_GET_PATH: Procedure = Procedure::remote(100);
 const GET_LIB_VERSION: Procedure = Procedure::remote(157);
-const GET_BLOCK_INFO: Procedure = Procedure::remote(194);
 const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
 
 /// One `<disk>`.
@@ -177,13 +176,6 @@ impl Connection {
     pub fn all_domains(&mut self) -> Result<Vec<Domain>, Error> {
         let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(0))?;
         Ok(Decoder::new(&reply).array(Domain::decode)?)
-    }
-
-    /// The size of a disk, as the guest sees it.
-    pub fn capacity(&mut self, domain: &Domain, target: &str) -> Result<u64, Error> {
-        let reply = self.call(GET_BLOCK_INFO, domain.encode().bytes(target).u32(0))?;
-        let mut reply = Decoder::new(&reply);
-        Ok(reply.u64().and_then(|_allocation| reply.u64())?)
     }
 
     /// An image's path on this host. A volume on the network has none.

@@ -98,6 +98,22 @@ pub enum Sabotage {
     OverlapsUnordered,
     /// It takes no notice when such a write fails.
     FailedWriteForgotten,
+    /// A seed that someone has written to is taken to lack only what its source has recorded.
+    ChangedSeedTrusted,
+    /// A bitmap that a restart or a block job has ended passes for one that has recorded nothing.
+    LostBitmapTrusted,
+    /// A bitmap is trusted though its disk has shrunk, and grown again.
+    ShrunkDiskTrusted,
+    /// A pass of a copy ahead that has failed passes for one that has come through.
+    SeedSealedEarly,
+    /// An arrived guest's writes are recorded for its way back only once it has run for a while.
+    WayBackBitmapLate,
+    /// An old disk is overwritten for a guest that does not descend from it.
+    UnrelatedOldDiskReused,
+    /// An old disk or a device is overwritten though someone has written to it.
+    ChangedOldDiskReused,
+    /// A seed keeps the disk's real name if its move ends before Prepare has.
+    LentSeedForgotten,
 
     // These were real bugs once, and are for the simulator. The journal has them under the ids given.
     /// F3: a few failed dials end a session whose connections work.

@@ -88,6 +88,7 @@ impl Agent {
         };
         let (departure, description) =
             Departure::open(self.libvirt()?, request, &file).map_err(StartError::of_carrier)?;
+        self.pause_seeding(&attempt.vm.name);
         let (domain, departure) = (request.domain.clone(), Some(departure));
         Ok(SetUp { description, domain, departure, file })
     }

@@ -27,6 +27,7 @@ impl Agent {
                 "waiting for a held copy's destination, or for `decant vm resolve`"
             );
         }
+        self.stop_seeding().await;
         let mut needed = Instant::now();
         loop {
             // Again and again, since a command may have been starting one.

@@ -3,9 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use decant_api::MigrationEngine;
-use decant_domain::{Activity, Confinement, Found, Libvirt, SetAside, Survey, set_aside_files};
+use decant_api::seeds::SeedOrigin;
+use decant_domain::{
+    Activity, Confinement, Found, Libvirt, SeedFile, SetAside, Stock, Survey, set_aside_files,
+};
 use decant_domain::{Role, Unsettled, find_qemu};
 
 use super::{Finding, Outcome, failed, ok, warning};
@@ -18,6 +22,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     findings.extend(peer_writes(libvirt).map(|it| it.of("directories")));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
     findings.extend(old_files().into_iter().map(|it| it.of("set-aside file")));
+    findings.extend(seeds().map(|outcome| outcome.of("seed")));
     let is_proxied = libvirt.proxy_socket.is_some();
     let survey = if is_proxied { Survey::for_callers(libvirt) } else { Survey::open(libvirt) };
     match survey.and_then(|mut survey| survey.scan(|_| false)) {
@@ -114,6 +119,30 @@ fn ownerless_state(libvirt: &Libvirt) -> impl Iterator<Item = Outcome> {
             path.display()
         ))
     })
+}
+
+/// No warning: each only saves a move time, and none keeps space from one.
+fn seeds() -> impl Iterator<Item = Outcome> {
+    Stock::take().seeds.into_iter().map(
+        |SeedFile { domain, path, origin, bytes, booked_bytes, expires_ms, .. }| {
+            let (vm, path, size) =
+                (domain.name, path.display(), units::bytes(bytes + booked_bytes));
+            let what =
+                if origin == SeedOrigin::Ahead { "a copy ahead" } else { "a failed move's copy" };
+            ok(match expires_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms)) {
+                Some(expires) => {
+                    let left = expires.duration_since(SystemTime::now()).unwrap_or_default();
+                    let left = humantime::format_duration(Duration::from_secs(left.as_secs()));
+                    format!(
+                        "{path} is {what} of `{vm}`'s disk, and takes {size} for another {left}"
+                    )
+                }
+                None => format!(
+                    "{path} has an old copy of `{vm}`'s disk, which its next move here overwrites"
+                ),
+            })
+        },
+    )
 }
 
 /// decant removes no file that holds data, so an operator must.

@@ -128,6 +128,7 @@ impl Arrival {
         let disk_owners = DiskOwner::of_all(job, &xml).map_err(failed)?;
         let proven = disks.after_prepare(job, process.pid());
         let proven = prepared.proven.insert(proven.map_err(failed)?);
+        proven.heritage.id = Some(attempt.id);
         let mut seedbed = None;
         if let Some(exported) = exported {
             let invited = exported.invite((flows, &attempt.source), (&process, &sockets), proven);

@@ -7,10 +7,11 @@ pub(crate) mod notes;
 mod runner;
 pub(crate) mod stale_disks;
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use decant_api::MigrationId;
 use decant_libvirt::Domain;
@@ -21,6 +22,7 @@ use crate::ledger::{self, Asked, Entry, Ledger, Standing, reserve};
 use crate::storage::copies::space::Booking;
 use crate::storage::files::own_files::OwnFiles;
 use crate::storage::images::bitmap_storage::spares;
+use crate::storage::kept::{recordings, upkeep};
 use crate::storage::network::snapshots;
 use crate::{Libvirt, start_blocker};
 
@@ -161,7 +163,12 @@ impl Libvirt {
             }
         }
         fleeting::remove_remains();
-        let tidied = (OwnFiles::of_host().remove_partial_copies(Booking::is_written))
+        // A seed is in its register before it is listed as a partial copy, or while its move writes it.
+        let seeds = LazyCell::new(upkeep::seed_files);
+        let is_wanted = |file: &Path| Booking::is_written(file) || seeds.contains(file);
+        let tidied = (self.tidy_seeds())
+            .and(OwnFiles::of_host().remove_partial_copies(is_wanted))
+            .and(recordings::tidy(self).map_err(io::Error::other))
             .and(spares::use_up_stored(self))
             .and(snapshots::sweep(self))
             .and(stale_disks::convert_old_claims(self));

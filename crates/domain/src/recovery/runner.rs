@@ -10,6 +10,7 @@ use crate::guest_state::lacks_variables;
 use crate::ledger::outcomes::{self, Kind, Outcome};
 use crate::ledger::{self, Entry, Fate, Ledger, Stage};
 use crate::machine::recovery::{Definition, Seen, Step, is_idle, next};
+use crate::storage::kept::parting;
 use crate::workarounds::tpm_placeholder::is_placeholder;
 use crate::{Libvirt, find_qemu, read_status, start_blocker};
 
@@ -136,7 +137,13 @@ impl Runner<'_> {
             }
             Step::SetAsideDisks => {
                 let set_aside = |disk| stale_disks::set_aside(libvirt, disk, Some(domain.uuid));
-                Entry::DisksSetAside(leaving.disks.iter().map(set_aside).collect::<Result<_, _>>()?)
+                let fates = leaving.disks.iter().map(set_aside).collect::<Result<_, _>>()?;
+                for disk in &leaving.disks {
+                    if let Err(error) = parting::note_left(libvirt, domain, disk) {
+                        tracing::info!(path = ?disk.at.path, %error, "an old disk is no seed");
+                    }
+                }
+                Entry::DisksSetAside(fates)
             }
             Step::SaveDefinition => {
                 Entry::DefinitionSaved(aside_definition::save(connection, domain)?)

@@ -36,6 +36,8 @@ use crate::storage::error::DiskError;
 use crate::storage::files::owners::DiskOwner;
 use crate::storage::images::activation;
 use crate::storage::images::bitmap_storage::spares;
+use crate::storage::kept::parting::Parting;
+use crate::storage::kept::recordings;
 use crate::storage::mirror::Mirror;
 use crate::storage::network::samples::Sampler;
 use crate::storage::network::source::ServerWatch;
@@ -53,6 +55,11 @@ impl Departure {
         let live = connection.xml(domain, XmlView::Live).map_err(failed)?;
         let xml = DomainXml::parse(&live).map_err(failed)?;
         let mut stream = request.stream(libvirt, &mut connection, request.destination_xml())?;
+        stream
+            .as_ref()
+            .map(|_| recordings::remove_all(libvirt, domain))
+            .transpose()
+            .map_err(failed)?;
         // The job needs the stream's options, and only the examination under that job settles them, as when
         // an overlay must be copied whole. So it may take a second job.
         let mut is_first = true;
@@ -97,6 +104,7 @@ impl Departure {
 
     /// Enters the move in the domain's ledger. Call it before the destination gets any of the guest.
     pub fn enter(&self, id: MigrationId, asked: Option<Asked>) -> Result<(), Error> {
+        self.parting.enter(id);
         let leaving = Leaving { id: Some(id), asked, ..self.leaving.clone() };
         enter_departure(&self.copy.domain, leaving)
             .map_err(|error| Error::failed("be recorded", error))
@@ -210,6 +218,9 @@ impl Opening<'_> {
             state: None.into(),
         });
         (this.watch, this.offered_definition) = (job.watch().cloned(), offer.definition.clone());
+        if order.is_none() {
+            this.parting = Parting::new(&found.description.images);
+        }
         this.arrives_paused = order.is_some_and(|order| order.arrives_paused);
         this.hashed = Some(found.description.marks.take_hashed()).into();
         Ok(this)

@@ -40,6 +40,7 @@ use crate::ledger::Leaving;
 use crate::machine::source::{Goal, Ledger, Refusal};
 use crate::record::{Pause, Record, Side};
 use crate::storage::error::DiskError;
+use crate::storage::kept::parting::Parting;
 use crate::storage::mirror::Mirror;
 use crate::storage::network::samples::{self, Sampler};
 use crate::storage::network::source::ServerWatch;
@@ -85,6 +86,8 @@ pub struct Departure {
     arrives_paused: bool,
     /// What its set-up has found for the ledger. A later agent reads that instead.
     leaving: Leaving,
+    /// The disks that it may leave behind as seeds. A later agent knows of none.
+    parting: Parting,
 }
 
 impl Departure {
@@ -132,6 +135,7 @@ impl Departure {
             offered_definition: None,
             arrives_paused: false,
             leaving: Leaving::default(),
+            parting: Parting::default(),
         }
     }
 
@@ -195,6 +199,7 @@ impl Departure {
         let hashed = hashed.as_ref().ok_or_else(|| Error::failed(ACTION, DiskError::Unproven))?;
         hashed.iter().try_for_each(Hashed::check).map_err(|why| Error::failed(ACTION, why))?;
         state_copies::stamp(domain.uuid, is_streamed);
+        self.parting.note_pause(domain.uuid);
 
         let is_suspended = self.ledger().is_suspended || self.arrives_paused;
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
@@ -418,6 +423,7 @@ impl Mover for Departure {
         self.saver.lock().take();
         self.log.iter().for_each(|log| log.stop());
         self.hashed.lock().take();
+        self.mirror.close_images();
         self.attempt(Goal::Conclude(end))
     }
 

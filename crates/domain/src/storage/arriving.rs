@@ -16,6 +16,10 @@ use decant_vmm::disks::{
 use decant_vmm::storage::{Stat, Storage};
 
 use super::error::DiskError;
+use super::kept::lineage::Heritage;
+use super::kept::loan::Loan;
+use super::kept::upkeep::{make_room, reclaimable};
+use super::mirror::Older;
 use super::mirror::exports::Export;
 use super::proven_files::{PartialCopy, ProvenFiles, ProvenImage, unproven};
 use crate::Libvirt;
@@ -50,6 +54,8 @@ pub struct ArrivingDisks {
     broken_bitmaps: Vec<String>,
     targets: Vec<Target>,
     booking: Arc<Booking>,
+    /// The seeds that the copies may start from, and become.
+    loan: Option<Loan>,
     pub(crate) local: LocalFiles,
     /// Keeps other arrivals off this domain's UEFI variables and logs.
     reservation: Option<Reservation>,
@@ -83,12 +89,17 @@ impl Libvirt {
         let mut disks = self.prove_disks(domain, images, chooser)?;
         for target in &mut disks.targets {
             let (storage, path) = (Storage::spawn()?, target.wanted.path.clone());
+            disks
+                .loan
+                .iter()
+                .try_for_each(|loan| loan.lend(target))
+                .map_err(DiskError::of_target(&path))?;
             target.claim(&storage, &mut self.connect()?).map_err(DiskError::of_target(&path))?;
         }
         Ok(disks)
     }
 
-    /// Changes no file.
+    /// Changes no file, but for seeds that are in the way.
     fn prove_disks(
         &self,
         domain: &Domain,
@@ -103,12 +114,19 @@ impl Libvirt {
         let served = served.collect();
         let bitmaps = images.iter().flat_map(|it| it.bitmaps.clone()).collect();
         let broken_bitmaps = images.iter().flat_map(|it| it.broken_bitmaps.clone()).collect();
+        // The proxy's caller makes and removes its own files.
+        let is_copied =
+            |image: &Image| matches!(image.expected, Expected::Vacant { can_seed: true, .. });
+        let may_seed = chooser == Chooser::Decant && images.iter().any(is_copied);
+        let loan = may_seed.then(|| Loan::for_move(self, domain)).flatten();
         let Checked { images, targets, local } = self.check_images(
             &storage,
             (&mut connection, domain),
-            images,
+            (images, loan.as_ref()),
             (chooser, Purpose::Move),
         )?;
+        let copies = copies(&targets)?;
+        make_room(domain.uuid, &copies);
         let expected = images.iter().map(|image| image.expected.clone()).collect();
         let files = images.iter().map(|image| (image.path.clone(), image.file)).collect();
         Ok(ArrivingDisks {
@@ -120,7 +138,8 @@ impl Libvirt {
             served,
             bitmaps,
             broken_bitmaps,
-            booking: Booking::new(domain.uuid, copies(&targets)?).map_err(no_room)?,
+            booking: Booking::new(domain.uuid, copies).map_err(no_room)?,
+            loan,
             targets,
             local,
             reservation: None,
@@ -138,7 +157,7 @@ impl Libvirt {
         let checked = self.check_images(
             &storage,
             (&mut connection, domain),
-            images,
+            (images, Some(&Loan::for_dry_run(self, domain))),
             (Chooser::Decant, Purpose::DryRun),
         )?;
         let planned = planned.iter().filter_map(|image| {
@@ -147,15 +166,28 @@ impl Libvirt {
             Some(Copy { file: pin(directory).ok()?, path, partial: None, bytes: space })
         });
         let planned = Vec::from_iter(planned);
-        Booking::check(domain.uuid, &copies(&checked.targets)?, &planned).map_err(no_room)?;
+        let (uuid, copies) = (domain.uuid, copies(&checked.targets)?);
+        Booking::check(uuid, (&copies, &planned), &reclaimable(uuid)).map_err(no_room)?;
         Ok(checked.local)
+    }
+
+    /// For a copy ahead: the places that a move would find for these disks.
+    pub(crate) fn check_for_seeds(
+        &self,
+        domain: &Domain,
+        images: &[Image],
+        loan: &Loan,
+    ) -> Result<Vec<Target>, DiskError> {
+        let (storage, mut connection) = (Storage::spawn()?, self.connect()?);
+        let (monitor, purpose) = ((&mut connection, domain), (Chooser::Decant, Purpose::DryRun));
+        Ok(self.check_images(&storage, monitor, (images, Some(loan)), purpose)?.targets)
     }
 
     fn check_images(
         &self,
         storage: &Storage,
         (connection, domain): (&mut Connection, &Domain),
-        images: &[Image],
+        (images, loan): (&[Image], Option<&Loan>),
         (chooser, purpose): (Chooser, Purpose),
     ) -> Result<Checked, DiskError> {
         let (mut proven, mut copied) = (Vec::new(), Vec::new());
@@ -190,11 +222,13 @@ impl Libvirt {
         let mut targets = Vec::new();
         for (wanted, expected) in copied {
             let path = wanted.path.clone();
-            let target =
-                Target::check(storage, (connection, domain), wanted, chooser == Chooser::Caller);
+            let older = loan.and_then(|loan| loan.own_device((storage, connection), &wanted));
+            let is_ordered = chooser == Chooser::Caller;
+            let target = Target::check(storage, (connection, domain), (wanted, older), is_ordered);
             let mut target = target.map_err(DiskError::of_target(&path))?;
-            if let (Place::Missing, Expected::Vacant { base: Some(base), .. }) =
-                (target.place, expected)
+            let is_on_own_base = target.older.is_some() && target.lies_on.is_some();
+            if let Expected::Vacant { base: Some(base), .. } = expected
+                && (target.place == Place::Missing || is_on_own_base)
             {
                 match self.prove_base(storage, (connection, domain), base, purpose) {
                     Ok(below) => {
@@ -208,6 +242,7 @@ impl Libvirt {
                     }
                 }
             }
+            loan.inspect(|loan| loan.offer((storage, connection), &mut target));
             // A caller's XML may name the chain, which then counts in place of the header's.
             let counts = chooser == Chooser::Decant || target.wanted.is_flat;
             let lies_on = target.lies_on.as_ref().map(|it| &it.0).filter(|_| counts);
@@ -309,7 +344,7 @@ impl ArrivingDisks {
                 is_empty_overlay: target.is_empty_overlay,
                 path: path.clone(),
                 can_seed: *can_seed,
-                older: None,
+                older: target.older.as_ref().map(|older| Older { version: older.version }),
             })
         };
         self.targets.iter_mut().map(export).collect()
@@ -399,6 +434,17 @@ impl ArrivingDisks {
                 let (path, id, pool) = (real.clone(), FileId::of(&found), wanted.pool.clone());
                 proven.copies.push(PartialCopy { path, partial, id, pool });
             }
+        }
+        if let Some(loan) = &self.loan {
+            let files = self.targets.iter().filter_map(|target| {
+                let copy = proven.copies.iter().find(|copy| copy.path == target.real);
+                let device = target.found?.is_device().then_some(&*target.wanted.path);
+                Some((target, device.or(copy.map(|copy| &*copy.partial))?))
+            });
+            // That only has a retry send everything, unless an older seed has kept its version.
+            let is_needed = self.targets.iter().any(|target| target.older.is_some());
+            loan.begin(files).or_else(|error| if is_needed { Err(error) } else { Ok(()) })?;
+            proven.heritage = Heritage::of(&self.libvirt, &self.targets);
         }
         if !std::mem::take(&mut self.targets).is_empty()
             && let Some(qemu) = Process::adopt(pid.cast_unsigned())?
@@ -508,6 +554,7 @@ impl ArrivingDisks {
                 .map(|it| it.real.clone())
                 .collect(),
             state,
+            heritage: Heritage::default(),
         })
     }
 
@@ -584,6 +631,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         is_flat,
         below,
         can_seed,
+        lineage,
         ..
     } = image.expected.clone()
     else {
@@ -600,6 +648,7 @@ fn wanted(image: &Image, path: PathBuf) -> Option<Wanted> {
         original,
         original_holds_data,
         can_seed,
+        lineage,
         is_flat,
         below,
         backing: None,

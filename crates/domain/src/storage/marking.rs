@@ -13,6 +13,7 @@ use decant_vmm::disks::handover::{check_locks, check_locks_unclaimed, keep_claim
 use decant_vmm::disks::{Marks, find_image, place_id};
 use decant_vmm::qemu::await_sleeping_requests;
 use decant_vmm::storage::Storage;
+use serde_json::{Value, json};
 
 use super::network::source::check_not_own;
 use super::text;
@@ -27,6 +28,8 @@ use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_t
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img;
 use crate::storage::images::qemu_img::Alone;
+use crate::storage::kept::lineage;
+use crate::storage::mirror::jobs::is_drive_of;
 use crate::{Libvirt, find_qemu};
 
 /// As long as the engine waits for a disk.
@@ -66,13 +69,16 @@ impl Libvirt {
         let (marks, mut marked) = (Marks::new(qemu.pid()).map_err(text)?, Vec::new());
         self.mark_tpms(&marks.storage, libvirt, domain)?;
         let unlisted = self.unlisted_storage(&marks.storage, facts, qemu.pid())?;
+        // libvirt's call for one disk's size asks QEMU about all of them.
+        let drives = plan.copied().next().map(|_| libvirt.qmp(domain, "query-block", json!({})));
+        let drives = drives.transpose().map_err(text)?.unwrap_or_default();
         let mut mark = |path: PathBuf, there, handling: Handling| {
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
                 Handling::Compared => marks.hash(&path)?,
                 Handling::Copied { disk, format, is_top_only } => Expected::Vacant {
                     format: format.clone(),
-                    bytes: libvirt.capacity(domain, &disk.target).map_err(text)?,
+                    bytes: size_in(&drives, disk)?,
                     thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only, carrier)
                         .map_err(text)?,
                     is_encrypted: disk.is_encrypted,
@@ -85,6 +91,7 @@ impl Libvirt {
                     below: None,
                     meets_own_definition: false,
                     can_seed: carrier == MigrationEngine::Decant,
+                    lineage: lineage::of_disk(&marks.storage, domain, &path),
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));
@@ -207,6 +214,14 @@ pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
         Purpose::Move => keep_claims(pid).and_then(|()| check_locks(pid)),
         Purpose::DryRun => check_locks_unclaimed(pid),
     }
+}
+
+/// A disk's size as the guest sees it, in the reply to `query-block`.
+fn size_in(drives: &Value, disk: &Disk) -> Result<u64, String> {
+    let drive =
+        drives.as_array().into_iter().flatten().find(|drive| is_drive_of(drive, &disk.alias));
+    let bytes = drive.and_then(|drive| drive["inserted"]["image"]["virtual-size"].as_u64());
+    bytes.ok_or_else(|| format!("its QEMU shows no size for {}", disk.target))
 }
 
 /// A disk is copied from QEMU's descriptor, so its path may since have come to mean another file, or none.

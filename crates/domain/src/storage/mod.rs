@@ -10,6 +10,7 @@ pub(crate) mod copies;
 pub(crate) mod error;
 pub(crate) mod files;
 pub(crate) mod images;
+pub(crate) mod kept;
 pub(crate) mod marking;
 pub(crate) mod mirror;
 pub(crate) mod nbd;

@@ -13,6 +13,8 @@ use decant_vmm::storage::Storage;
 use serde::{Deserialize, Serialize};
 
 use super::error::DiskError;
+use super::kept::lineage::Heritage;
+use super::kept::register::has_seed_at;
 use super::network::destination::{ProvenNode, check_nodes};
 use super::network::samples::{self, Sample};
 use crate::Libvirt;
@@ -49,6 +51,8 @@ pub struct ProvenFiles {
     #[serde(default)]
     pub(crate) given: Vec<PathBuf>,
     pub(crate) state: GuestState,
+    #[serde(default)]
+    pub(crate) heritage: Heritage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -142,16 +146,19 @@ impl ProvenFiles {
     }
 
     /// Call it when the move has ended, and a failed one's QEMU too. It may be repeated.
-    /// Unless the guest `may_have_run` here, it removes the copies.
+    /// Unless the guest `may_have_run` here, it removes the copies, or keeps them as seeds.
     pub fn conclude(&self, (libvirt, domain): (&Libvirt, &Domain), may_have_run: bool) {
         for copy in &self.copies {
-            if !may_have_run && let Err(error) = copy.discard() {
+            if !may_have_run && let Err(error) = copy.discard(domain.uuid) {
                 tracing::warn!(path = ?copy.path, %error, "cannot remove the copy of a disk");
             }
             // A pool that was refreshed meanwhile knows the file by its other name.
             if let Some(pool) = &copy.pool {
                 _ = libvirt.connect().and_then(|mut it| it.refresh_pool(pool));
             }
+        }
+        if let Err(error) = libvirt.conclude_seeds(domain, may_have_run) {
+            tracing::warn!(vm = domain.name, %error, "cannot see to its seeds yet");
         }
         if !self.copies.is_empty() {
             _ = ledger::append(domain, Entry::CopiesConcluded { keeps: may_have_run });
@@ -161,15 +168,17 @@ impl ProvenFiles {
 }
 
 impl PartialCopy {
-    fn discard(&self) -> io::Result<()> {
+    fn discard(&self, uuid: Uuid) -> io::Result<()> {
         let storage = Storage::spawn()?;
         let is_at = |path| storage.find(path).and_then(|it| storage.cached_stat(it));
+        let is_seed = has_seed_at(uuid, &self.partial);
         if is_at(&self.partial).is_ok() {
-            fs::remove_file(&self.partial)
+            if is_seed { Ok(()) } else { fs::remove_file(&self.partial) }
         } else if !is_at(&self.path).is_ok_and(|it| self.id.is(&it)) {
             Ok(())
         } else if Booking::is_written(&self.partial) {
-            fs::remove_file(&self.path)
+            let keep = || OwnFiles::of_host().adopt(&self.path, &self.partial).is_ok();
+            if is_seed && keep() { Ok(()) } else { fs::remove_file(&self.path) }
         } else {
             // It had its real name while no agent was here, so anyone may have used it.
             OwnFiles::of_host().set_aside(&self.path).map(drop)

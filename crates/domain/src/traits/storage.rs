@@ -12,6 +12,7 @@ use rustix::fs::{CWD, Dir, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 
 use crate::storage::copies::space::spare_bytes;
+use crate::storage::kept::upkeep::Stock;
 
 /// How long a scan of the domains waits for a local file system.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,10 +61,11 @@ impl Gauge {
 }
 
 fn free(directories: &[PathBuf]) -> Vec<FreeDisk> {
-    let mut by_device = BTreeMap::new();
+    let (mut by_device, stock) = (BTreeMap::new(), Stock::take());
     for directory in directories {
         let Ok((device, bytes)) = spare_bytes(directory) else { continue };
-        let first = FreeDisk { directories: Vec::new(), free_mib: bytes >> 20 };
+        let free_mib = stock.plannable(device, bytes) >> 20;
+        let first = FreeDisk { directories: Vec::new(), free_mib };
         by_device.entry(device).or_insert(first).directories.push(directory.display().to_string());
     }
     by_device.into_values().collect()

@@ -2,6 +2,7 @@
 
 mod bases;
 mod kept;
+mod seeds;
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -351,6 +352,7 @@ fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exi
             below: None,
             meets_own_definition: false,
             can_seed: false,
+            lineage: Vec::new(),
         };
         let images = [Image::new((&path).into(), expected)];
         hosts.0.testbed.host("b").enter(|| {
@@ -511,5 +513,37 @@ fn storage_that_libvirt_does_not_know_to_be_shared_moves_as_the_dry_run_promises
             assert_eq!((ended.phase, ended.engine), (Phase::Completed, engine));
             hosts.expect_on(name, "b")
         })
+    });
+}
+
+#[test]
+fn a_domain_moves_with_61_local_disks_and_is_refused_at_once_with_more() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let more = |index: u8| {
+            let [high, low] = [index / 26, index % 26].map(|digit| char::from(b'a' + digit));
+            format!(
+                "<source file='{LOCAL}/{index}'/><target dev='sd{high}{low}' bus='scsi'/>
+                 <address type='drive' unit='{index}'/></disk><disk type='file'>"
+            )
+        };
+        hosts.locally("a", "for name in web $(seq 0 60); do truncate -s 1M $name; done")?;
+        let disks = String::from_iter((0..61).map(more)).replacen(
+            "</disk>",
+            "</disk><controller type='scsi' model='virtio-scsi'/>",
+            1,
+        );
+        hosts.boot_from(
+            "web",
+            ("file", &format!("{disks}<source file='{LOCAL}/web'/>")),
+            "",
+            "",
+        )?;
+        hosts.start_agents(&["web"])?;
+        let refusal = hosts.send("web", "b", None).unwrap_err().to_string();
+        assert!(refusal.contains("it has 62 local disks"), "{refusal}");
+        assert_eq!(hosts.files("b")?, [""; 0]);
+        hosts.0.virsh("a", "detach-disk web sdaa --live --config")?;
+        hosts.migrate("web", "b")
     });
 }

@@ -231,11 +231,12 @@ static long events(int fd)
     return length < 0 && errno != EAGAIN ? -1 : kinds;
 }
 
-/* The kernel grants a read lease only while nobody has the file open for writing. It is given up at once. */
-static long lease(const char *link)
+/* The kernel grants a read lease only while nobody has the file open for writing, and a write lease only
+ * while nobody has it open at all. It is given up at once. */
+static long lease(const char *link, int kind)
 {
     int fd = open(link, O_RDONLY | O_NONBLOCK);
-    long is_granted = fd >= 0 && fcntl(fd, F_SETLEASE, F_RDLCK) == 0;
+    long is_granted = fd >= 0 && fcntl(fd, F_SETLEASE, kind) == 0;
     close(fd);
     return is_granted;
 }
@@ -262,7 +263,7 @@ static long serve(int fd, int64_t number, char *path)
     case KEEP: return keep(fd, number);
     case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
     case EVENTS: return events(fd);
-    case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path);
+    case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path, number);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

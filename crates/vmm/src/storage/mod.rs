@@ -262,7 +262,12 @@ impl Storage {
 
     /// `false` only if no process of this host has the file open for writing, or mapped so.
     pub fn may_have_writer(&self, file: Handle) -> io::Result<bool> {
-        self.on(Operation::Lease, file, 0).map(|is_granted| is_granted == 0)
+        self.on(Operation::Lease, file, libc::F_RDLCK.into()).map(|is_granted| is_granted == 0)
+    }
+
+    /// `false` only if no process of this host has the file open, this helper included.
+    pub fn may_be_open(&self, file: Handle) -> io::Result<bool> {
+        self.on(Operation::Lease, file, libc::F_WRLCK.into()).map(|is_granted| is_granted == 0)
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.

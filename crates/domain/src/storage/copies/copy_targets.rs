@@ -1,7 +1,7 @@
 //! The local files and devices into which a migration may copy a disk.
 //!
 //! libvirt overwrites whatever is at the disk's path. So a target must be no other domain's, and be new
-//! or blank. A file with data is set aside if an operator or the proxy's caller has chosen its place,
+//! or blank, or be [a seed](crate::storage::kept) of that very disk. A file with data is set aside if an operator or the proxy's caller has chosen its place,
 //! and a new one can be made there. Any other refuses the move.
 
 use std::fs::{self, File};
@@ -9,15 +9,17 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use decant_api::MigrationId;
 use decant_api::disks::{Below, Expected};
 use decant_libvirt::{Connection, Domain};
 use decant_vmm::disks::{Relation, find_image, relate_to_original};
-use decant_vmm::storage::{Stat, Storage};
+use decant_vmm::storage::{Handle, Stat, Storage};
 
 use super::long_reads::write_stamp;
 use super::occupant::Occupant;
 use super::space::{Copy, thin_volume};
 use crate::Libvirt;
+use crate::durable::rename;
 use crate::inventory::real_paths::{follow, read_header};
 use crate::inventory::users::users;
 use crate::ledger::{self, Place as Known};
@@ -44,6 +46,8 @@ pub(crate) struct Wanted {
     pub original_holds_data: bool,
     /// Whether the source can seed the copy.
     pub can_seed: bool,
+    /// The moves that have brought the disk to its source.
+    pub lineage: Vec<MigrationId>,
     /// Whether it must not lie on a backing file that the caller has chosen.
     pub is_flat: bool,
     /// The only image that its header may name.
@@ -57,6 +61,8 @@ pub(crate) struct Wanted {
 pub(crate) enum Place {
     /// Nothing, or an [`Obstacle`]. The agent makes the file.
     Missing,
+    /// The same, but a seed takes the new file's place.
+    Seeded,
     /// A file that reads as zeros. A failed copy removes it, as it does a new one.
     BlankFile,
     /// A device, or what an operator or the proxy's caller has given the copy. It is never removed.
@@ -72,6 +78,16 @@ enum Obstacle {
     /// A blank image of another size or version, or whose backing file may not be the one that is wanted, or
     /// that was laid out for an earlier move. It is removed.
     UnfitBlank,
+}
+
+/// A seed that may be overwritten with the disk that is wanted.
+#[derive(Clone, Debug)]
+pub(crate) struct OlderCopy {
+    pub file: PathBuf,
+    /// Set if it provably has the disk's contents of that version, or later ones.
+    pub version: Option<MigrationId>,
+    /// The backing file that its header names, and in what format.
+    pub backing: Option<(PathBuf, String)>,
 }
 
 /// A place that has passed the checks.
@@ -91,24 +107,44 @@ pub(crate) struct Target {
     pub is_empty_overlay: bool,
     /// The backing file that its header names, and in what format, if it stays as it is.
     pub lies_on: Option<(PathBuf, String)>,
+    /// Whether a definition of the domain's on this host names it.
+    pub is_named: bool,
+    /// Set if the copy starts from a seed.
+    pub older: Option<OlderCopy>,
 }
 
 impl Target {
-    /// Changes nothing. `is_ordered` is for the proxy's caller, who has chosen this host and path.
+    /// Changes nothing. `is_ordered` is for the proxy's caller, who has chosen this host and path. A device
+    /// need not be blank if it is known to be an `older` copy.
     pub fn check(
         storage: &Storage,
         (libvirt, domain): (&mut Connection, &Domain),
-        wanted: Wanted,
+        (wanted, older): (Wanted, Option<OlderCopy>),
         is_ordered: bool,
+    ) -> io::Result<Self> {
+        let (real, found) = follow(storage, &wanted.path)?;
+        let found = found.map(|_| find_image(storage, &wanted.path)).transpose()?;
+        let users = users(libvirt, &wanted.path, found.as_ref().map(|it| &it.1), false)?;
+        if let Some(Domain { name, .. }) = users.iter().find(|it| it.uuid != domain.uuid) {
+            let why = format!("the domain `{name}` uses it; give one of them another path");
+            return Err(io::Error::other(why));
+        }
+        let is_named = !users.is_empty();
+        let target =
+            Self::judge(storage, domain, (wanted, older), (real, found), (is_ordered, is_named));
+        target.map(|target| Self { is_named, ..target })
+    }
+
+    /// The rest of [`Self::check`], for what it has `found` at the `real` path, which no other domain names.
+    fn judge(
+        storage: &Storage,
+        domain: &Domain,
+        (wanted, older): (Wanted, Option<OlderCopy>),
+        (real, found): (PathBuf, Option<(Handle, Stat)>),
+        (is_ordered, is_named): (bool, bool),
     ) -> io::Result<Self> {
         let refuse = |reason: String| Err(io::Error::other(reason));
         let Wanted { path, format, bytes, .. } = &wanted;
-        let (real, found) = follow(storage, path)?;
-        let found = found.map(|_| find_image(storage, path)).transpose()?;
-        let users = users(libvirt, path, found.as_ref().map(|it| &it.1), false)?;
-        if let Some(Domain { name, .. }) = users.iter().find(|it| it.uuid != domain.uuid) {
-            return refuse(format!("the domain `{name}` uses it; give one of them another path"));
-        }
         let Some((file, stat)) = found else {
             if !wanted.can_be_made() && !is_ordered {
                 let kind = if wanted.is_encrypted { "encrypted" } else { format };
@@ -144,7 +180,7 @@ impl Target {
         };
         let header = occupant.header();
         // A definition of this very domain that names the place is an operator's word for it.
-        let is_vouched = is_ordered || !users.is_empty();
+        let is_vouched = is_ordered || is_named;
         if !is_vouched && wanted.can_be_made() && is_stranded(domain, &real, &stat)? {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
@@ -154,7 +190,10 @@ impl Target {
         // The caller's copy may leave out what the overlay that it has chosen lies on.
         let keeps_backing = is_ordered && !wanted.is_flat;
         let backing = occupant.backing().filter(|_| keeps_backing);
-        if relation == Relation::Unknown {
+        let older = older.filter(|_| is_device);
+        if older.is_some() {
+            // Only this host's moves have written to it, so it is not the source's either.
+        } else if relation == Relation::Unknown {
             check_contents_differ(&wanted, &occupant)?;
         } else if is_replaceable && layout::is_unused(&real) {
             let wanted = Wanted { backing, ..wanted };
@@ -208,6 +247,8 @@ impl Target {
             obstacle: None,
             is_empty_overlay,
             lies_on,
+            is_named,
+            older,
         })
     }
 
@@ -222,7 +263,14 @@ impl Target {
             obstacle,
             is_empty_overlay: false,
             lies_on: None,
+            is_named: false,
+            older: None,
         }
+    }
+
+    /// Has a seed take the place of the new file.
+    pub fn take_older(&mut self, older: OlderCopy) {
+        (self.place, self.older) = (Place::Seeded, Some(older));
     }
 
     /// Fails unless the header that the copy will have leads to the image on which it is made.
@@ -259,6 +307,7 @@ impl Target {
                 return Ok(None);
             }
             Some(_) => &self.real,
+            None if let Some(older) = &self.older => &older.file,
             None => self.real.parent().unwrap_or(&self.real),
         };
         let (path, bytes) = (self.real.clone(), self.wanted.space);
@@ -277,10 +326,21 @@ impl Target {
             Some(Obstacle::UnfitBlank) => fs::remove_file(&self.real)?,
             None => {}
         }
-        if self.place == Place::Missing {
-            let new = File::options().write(true).create_new(true).mode(0o600).open(&self.real)?;
-            let made = qemu_img::format(&self.real, format, *bytes, backing.as_ref());
-            made.inspect_err(|_| _ = fs::remove_file(&self.real))?;
+        if matches!(self.place, Place::Missing | Place::Seeded) {
+            let new = match &self.older {
+                Some(older) => {
+                    rename(&older.file, &self.real).and_then(|()| File::open(&self.real))?
+                }
+                None => {
+                    let new = File::options()
+                        .write(true)
+                        .create_new(true)
+                        .mode(0o600)
+                        .open(&self.real)?;
+                    let made = qemu_img::format(&self.real, format, *bytes, backing.as_ref());
+                    made.inspect_err(|_| _ = fs::remove_file(&self.real)).map(|()| new)?
+                }
+            };
             // A cloud goes on reading the images that it has made.
             if let Some(old) = old {
                 fchown(&new, Some(old.uid()), Some(old.gid()))?;
@@ -294,6 +354,9 @@ impl Target {
         if let Some(stat) = self.found.filter(|_| self.has_bitmaps) {
             let failed = |error| io::Error::other(format!("its old bitmaps stay: {error}"));
             Alone::new(path, format, stat.is_device()).remove_bitmaps().map_err(failed)?;
+            if self.older.is_some() {
+                self.blank_at = Some(write_stamp(&self.real)?);
+            }
         }
         Ok(())
     }
@@ -301,7 +364,8 @@ impl Target {
     /// Gives a blank qcow2 file the clusters of the source's `outline`. Call it just before Prepare.
     pub fn lay_out(&mut self, outline: &[[u64; 2]]) -> io::Result<()> {
         let is_file = self.found.is_some_and(|found| !found.is_device());
-        let is_blank = is_file && self.blank_at == Some(write_stamp(&self.real)?);
+        let is_blank =
+            is_file && self.older.is_none() && self.blank_at == Some(write_stamp(&self.real)?);
         if is_blank && self.wanted.format == "qcow2" && self.wanted.can_be_made() {
             layout::lay_out(&self.real, outline, self.wanted.space)?;
             self.blank_at = Some(write_stamp(&self.real)?);
@@ -354,7 +418,7 @@ impl Target {
 }
 
 impl Wanted {
-    fn can_be_made(&self) -> bool {
+    pub fn can_be_made(&self) -> bool {
         can_be_made(&self.path, &self.format, self.is_encrypted)
     }
 }

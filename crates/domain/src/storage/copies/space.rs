@@ -92,6 +92,11 @@ pub(crate) fn thin_volume(file: &File) -> io::Result<Option<ThinVolume>> {
     if file.file_type().is_block_device() { ThinVolume::of(file.rdev()) } else { Ok(None) }
 }
 
+/// Whether less than the margin is left of a file's file system.
+pub(crate) fn is_short(file: &File) -> bool {
+    Room::of(file).is_ok_and(|room| room.free < room.margin)
+}
+
 /// A directory's file system, and what copies may take of that.
 pub(crate) fn spare_bytes(directory: &Path) -> io::Result<(u64, u64)> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
@@ -116,13 +121,18 @@ impl Booking {
     /// Books space for `copies`, or gives the one that has none. An earlier booking of the same
     /// domain's does not count: its move has failed, or this one will.
     ///
-    /// `planned` are copies that nobody has booked yet, and that will come first.
+    /// `planned` are copies that nobody has booked yet, and that will come first. What is `reclaimable` of
+    /// each file system counts as free.
     pub fn check(
         uuid: Uuid,
-        copies: &[Copy],
-        planned: &[Copy],
+        (copies, planned): (&[Copy], &[Copy]),
+        reclaimable: &BTreeMap<u64, u64>,
     ) -> Result<(), (PathBuf, io::Error)> {
-        Self::check_among(&BOOKINGS.lock(), uuid, (copies, planned), Room::of)
+        let room_of = |file: &File| {
+            let (room, more) = (Room::of(file)?, reclaimable.get(&file.metadata()?.dev()));
+            Ok(Room { free: room.free + more.unwrap_or(&0), ..room })
+        };
+        Self::check_among(&BOOKINGS.lock(), uuid, (copies, planned), room_of)
     }
 
     /// As [`Self::check`], and keeps that space until the booking is dropped or [released](Self::release).

@@ -63,8 +63,13 @@ impl OwnFiles {
 
     /// Gives the file at `path` a name of decant's own.
     pub fn adopt(&self, path: &Path, name: &Path) -> io::Result<()> {
+        self.make(name, || rename(path, name))
+    }
+
+    /// Lists a file that `make` gives a name of decant's own.
+    pub fn make(&self, name: &Path, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let _renaming = RENAMING.lock();
-        self.link(name).and_then(|()| rename(path, name))
+        self.link(name).and_then(|()| make())
     }
 
     /// Renames a file that holds data, and gives its new name.
@@ -114,9 +119,9 @@ impl OwnFiles {
         Ok(self.named(SET_ASIDE)?.into_iter().filter_map(describe).collect())
     }
 
-    /// Removes each partial copy, unless a move `is_writing` it.
-    pub fn remove_partial_copies(&self, is_writing: impl Fn(&Path) -> bool) -> io::Result<()> {
-        for path in self.named(PARTIAL)?.into_iter().filter(|it| !is_writing(it)) {
+    /// Removes each partial copy, unless it `is_wanted`: a move writes it, or it is a seed.
+    pub fn remove_partial_copies(&self, is_wanted: impl Fn(&Path) -> bool) -> io::Result<()> {
+        for path in self.named(PARTIAL)?.into_iter().filter(|it| !is_wanted(it)) {
             match fs::remove_file(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 removed => {

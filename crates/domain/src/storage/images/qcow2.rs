@@ -32,6 +32,18 @@ impl<'a> Header<'a> {
         self.has_feature(95, 0)
     }
 
+    /// Whether it is of version 3, is not marked as dirty or corrupt, and holds one disk by itself, in the clear.
+    pub fn is_plain(&self) -> bool {
+        let is_marked = self.has_feature(79, 0) || self.has_feature(79, 1);
+        self.is_version_3()
+            && !(is_marked || self.is_encrypted() || self.has_snapshots() || self.has_data_file())
+    }
+
+    /// Its size as a guest sees it.
+    pub fn bytes(&self) -> Option<u64> {
+        number_in(self.0, 24, 8).ok().map(|bytes| bytes as u64)
+    }
+
     /// The contents of its last extension of that kind, which is the one that QEMU heeds.
     pub fn extension(&self, kind: usize) -> Result<Option<&'a [u8]>, &'static str> {
         let number = |at, length| number_in(self.0, at, length);

@@ -178,6 +178,19 @@ impl Alone {
         }
     }
 
+    /// Fails unless its tables are sound. Clusters that a crash has leaked do no harm.
+    pub fn check(&self) -> io::Result<()> {
+        const HAS_LEAKS: i32 = 3;
+        let output = run(READ_TIMEOUT, &["check", "-q", &self.name()], None)?;
+        match output.status.code() {
+            Some(0 | HAS_LEAKS) => Ok(()),
+            _ => Err(io::Error::other(format!(
+                "it fails its check: {:.200}",
+                complaint(&output).to_string()
+            ))),
+        }
+    }
+
     pub fn remove_bitmaps(&self) -> io::Result<()> {
         let info = self.info()?;
         let bitmaps = info["format-specific"]["data"]["bitmaps"].as_array().into_iter().flatten();

@@ -20,12 +20,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use decant_api::MigrationId;
 use decant_api::disks::Outline;
-use decant_libvirt::Connection;
 use decant_libvirt::disks::{Disk, Source};
+use decant_libvirt::{Connection, Domain};
 use decant_sabotage::Sabotage;
 use decant_vmm::blocks::Ticket;
 use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay};
@@ -37,6 +38,7 @@ use self::machine::{Command, MAX_GAP, Machine};
 use self::seeded::{Outcome, Seeder};
 use crate::copy::DomainCopy;
 use crate::storage::images::bitmaps::{self, Bitmap};
+use crate::storage::kept::recordings;
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::source::{self as seed, Holds, Seeding};
 
@@ -79,7 +81,7 @@ struct AwaitedSeed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Older {
     /// What the source knows it by, if it may have recorded all that has changed since.
-    pub id: Option<String>,
+    pub version: Option<MigrationId>,
 }
 
 /// The source's end.
@@ -91,7 +93,7 @@ pub(crate) struct Mirror {
     /// Held over each query and its use, so that no report from before the pause is used after it.
     state: Mutex<State>,
     /// The images whose bitmaps go along, each after its copy's node.
-    images: OnceLock<Vec<(String, File)>>,
+    images: Mutex<Vec<(String, File)>>,
 }
 
 enum State {
@@ -114,7 +116,7 @@ struct Running {
 impl Mirror {
     pub fn new(mut disks: Vec<Disk>, outlines: BTreeMap<String, Outline>) -> Self {
         disks.sort_by_key(|disk| disk.target.clone());
-        Self { disks, outlines, state: State::Unstarted.into(), images: OnceLock::new() }
+        Self { disks, outlines, state: State::Unstarted.into(), images: Mutex::default() }
     }
 
     /// `rate` is what the link gives the move, in bytes a second, if that is known.
@@ -147,7 +149,7 @@ impl Mirror {
                 images.push((node.clone(), File::open(path).map_err(|it| failed(&it))?));
             }
         }
-        _ = self.images.set(images);
+        *self.images.lock() = images;
         let mut starter = Starter {
             monitor,
             domain: copy.domain.clone(),
@@ -166,8 +168,11 @@ impl Mirror {
             && let Some(seeding) = self.begin_seeding(copy).map_err(|it| failed(&it))?
         {
             let flow = relay.open_blocks(ticket, seeding.readers()).map_err(|it| failed(&it))?;
-            let holds = self.disks.iter().map(|disk| self.holds(disk, &awaited[&disk.target]));
-            let seeder = Seeder::start(seeding, flow, holds.collect(), starter);
+            let holds = |disk: &Disk| {
+                self.holds((&mut starter.monitor, &copy.domain), disk, &awaited[&disk.target])
+            };
+            let holds: Result<_, _> = self.disks.iter().map(holds).collect();
+            let seeder = Seeder::start(seeding, flow, holds.map_err(|it| failed(&it))?, starter);
             let seeder = seeder.map_err(|it| failed(&it))?;
             *state = State::Seeding((seeder, copy.connect(ACTION)?, version).into());
             return Ok(());
@@ -201,16 +206,23 @@ impl Mirror {
         }
     }
 
-    fn holds(&self, disk: &Disk, awaited: &AwaitedCopy) -> Holds {
-        match &awaited.seed {
-            Some(AwaitedSeed { older: Some(_), .. }) => Holds::Similar,
+    fn holds(
+        &self,
+        monitor: (&mut Connection, &Domain),
+        disk: &Disk,
+        awaited: &AwaitedCopy,
+    ) -> Result<Holds, SeedError> {
+        Ok(match &awaited.seed {
+            Some(AwaitedSeed { older: Some(older), .. }) => {
+                recordings::holds(monitor, disk, older.version)?
+            }
             Some(AwaitedSeed { is_zeros: true, .. }) => Holds::Zeros,
             _ if awaited.lies_on_base_of(disk) => {
                 let outline = self.outlines.get(&disk.target).into_iter().flatten();
                 Holds::Base(outline.map(|&[start, end]| start..end).collect())
             }
             _ => Holds::Anything,
-        }
+        })
     }
 
     pub fn poll(&self, copy: &DomainCopy, limits: MirrorLimits) -> Result<MirrorFigures, Error> {
@@ -252,10 +264,15 @@ impl Mirror {
         cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame(ACTION, it))
     }
 
+    /// Call it once the move has ended. An old disk that is open is no seed, and keeps its space if it is removed.
+    pub fn close_images(&self) {
+        self.images.lock().clear();
+    }
+
     /// The copied disks' bitmaps, each after its copy's node. Call it once QEMU has given up its disks.
     pub fn bitmaps(&self) -> io::Result<Vec<(String, Bitmap)>> {
         let (mut all, mut budget) = (Vec::new(), bitmaps::MAX_BYTES);
-        for (node, image) in self.images.get().into_iter().flatten() {
+        for (node, image) in self.images.lock().iter() {
             let read = bitmaps::read(image, &mut budget).map_err(|why| {
                 io::Error::other(format!("cannot take a disk's bitmaps along: {why}"))
             })?;

@@ -19,7 +19,7 @@ pub(super) const BLOCK: usize = BLOCK_BYTES as usize;
 /// How many zeros are written at once, to storage that cannot make them itself.
 const ZEROS_BYTES: usize = 1 << 20;
 
-pub(super) struct DirectFile {
+pub(crate) struct DirectFile {
     direct: File,
     /// The same file, for a write that is not aligned.
     pub cached: File,

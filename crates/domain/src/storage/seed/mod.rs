@@ -9,7 +9,7 @@
 //! [`machine`] decides the order of the steps, and says why no write is lost. [`source`] carries them out.
 
 pub(crate) mod destination;
-mod direct;
+pub(crate) mod direct;
 pub(crate) mod error;
 pub(crate) mod layout;
 pub(crate) mod machine;

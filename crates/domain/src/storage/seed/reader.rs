@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use decant_vmm::blocks::{BLOCK_BYTES, DiskReader};
 use parking_lot::RwLock;
@@ -19,7 +20,9 @@ const SAMPLE_TRIES: usize = 4;
 /// One of a source's disks.
 pub(super) struct Reader {
     bytes: u64,
-    pub export: Pool,
+    export: Pool,
+    /// Held over each read by QEMU. Its value says whether there has been one.
+    use_of_qemu: RwLock<AtomicBool>,
     /// `None` if QEMU reads everything.
     image: RwLock<Option<Image>>,
     /// Whether libvirt's job keeps others from making and deleting snapshots, which moves clusters.
@@ -47,7 +50,13 @@ impl Reader {
             Some((file, "qcow2")) => Image::qcow2(DirectFile::new(file, false)?)?,
             _ => None,
         };
-        Ok(Self { bytes, export, image: image.into(), is_under_job })
+        Ok(Self {
+            bytes,
+            export,
+            use_of_qemu: RwLock::default(),
+            image: image.into(),
+            is_under_job,
+        })
     }
 
     /// Has QEMU write the image's tables out, and reads them anew from now on.
@@ -93,7 +102,21 @@ impl Reader {
         Ok(())
     }
 
+    /// Whether QEMU has been asked to read since the last call.
+    pub fn take_use_of_qemu(&self) -> bool {
+        self.use_of_qemu.read().swap(false, Ordering::Relaxed)
+    }
+
+    /// Closes every connection to QEMU. No read makes another until the result is dropped.
+    pub fn hang_up(&self) -> impl Sized {
+        let held = self.use_of_qemu.write();
+        self.export.hang_up();
+        held
+    }
+
     fn read_by_qemu(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
+        let in_use = self.use_of_qemu.read();
+        in_use.store(true, Ordering::Relaxed);
         self.export.lend(|client| client.read_into(offset, into))
     }
 }

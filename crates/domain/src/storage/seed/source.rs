@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
 use decant_libvirt::disks::Disk;
@@ -37,6 +37,9 @@ const PROBED_BYTES: u64 = 1 << 20;
 /// The first and the longest interval between two looks at the mirror.
 const LOOK_INTERVAL: (Duration, Duration) = (Duration::from_micros(200), Duration::from_millis(25));
 
+/// With no job held, QEMU's NBD server is stopped once it has not been used for this long.
+const IDLE_SERVER: Duration = Duration::from_millis(25);
+
 /// A longer gap between two looks means that this host was frozen.
 const MAX_GAP: Duration = Duration::from_secs(1);
 
@@ -56,7 +59,6 @@ pub(crate) enum Holds {
     /// Anything, but probably much of the disk. Only blocks whose digests differ are sent.
     Similar,
     /// The disk, but for what this bitmap of its top node has recorded. The seeding never changes that bitmap.
-    #[allow(dead_code, reason = "only a seed that outlives its move has one")]
     Recorded(String),
 }
 
@@ -65,7 +67,6 @@ pub(crate) enum End<'a> {
     Mirror(&'a mut dyn Successor),
     /// A new bitmap of this name on each disk's top node, which has all that its copy lacks. It is the caller's,
     /// and may be there after a failure too.
-    #[allow(dead_code, reason = "only a seed that outlives its move needs one")]
     Bitmap(&'a str),
 }
 
@@ -181,13 +182,8 @@ impl Seeding {
                     }
                     is_checked = true;
                 }
-                (Step::Send, end) => {
-                    if matches!(end, End::Bitmap(_)) {
-                        tap.rest()?;
-                        self.readers.iter().for_each(|reader| reader.export.hang_up());
-                    }
-                    send(flow, &listed)?;
-                }
+                (Step::Send, End::Bitmap(_)) => self.resting(|| send(flow, &listed))?,
+                (Step::Send, End::Mirror(_)) => send(flow, &listed)?,
                 (Step::Keep(slot), End::Bitmap(name)) => {
                     tap.record(name).and_then(|()| tap.merge(slot.name(), name))?;
                 }
@@ -214,6 +210,31 @@ impl Seeding {
             }
         }
         tap.finish()
+    }
+
+    /// Stops QEMU's NBD server whenever the `pass` does not use it. With no job held, a tenant's backup may
+    /// need that server at any time.
+    fn resting(&self, pass: impl FnOnce() -> Result<(), SeedError>) -> Result<(), SeedError> {
+        let rest = || {
+            let _held = Vec::from_iter(self.readers.iter().map(|reader| reader.hang_up()));
+            self.tap.rest()
+        };
+        rest()?;
+        let (passing, passed) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            let watch = move || {
+                while passed.recv_timeout(IDLE_SERVER) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    let users = self.readers.iter().filter(|reader| reader.take_use_of_qemu());
+                    if users.count() == 0 {
+                        // A seeding that has ended fails its pass too.
+                        _ = rest();
+                    }
+                }
+            };
+            decant_threads::spawn_scoped(scope, "rest-server", watch).map_err(io::Error::other)?;
+            let _passing = passing;
+            pass()
+        })
     }
 
     /// What a copy lacks, if it `holds` that.

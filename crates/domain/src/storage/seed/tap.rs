@@ -34,7 +34,7 @@ const MAX_BITS: u64 = 1 << 29;
 const MAX_CHUNK_BYTES: u64 = 64 << 10;
 
 /// How long QEMU may take over one request for a disk. A flush waits for all that the guest has written.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long an export that was deleted may keep its bitmap busy.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(10);

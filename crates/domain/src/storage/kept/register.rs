@@ -1,0 +1,129 @@
+//! What a host knows of each domain's seeds, and of where its disks came from: one file for each domain.
+//!
+//! It is no [ledger](crate::ledger). One that is lost or damaged only has its partial copies removed, and its
+//! old disks left alone.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use decant_api::MigrationId;
+use decant_api::seeds::SeedOrigin;
+use decant_libvirt::{Domain, Uuid};
+use decant_threads::KeyedLock;
+use serde::{Deserialize, Serialize};
+
+use super::seal::Seal;
+use crate::durable::{self, PRIVATE, entries, sync_parent};
+
+const DIRECTORY: &str = "/var/lib/libvirt/decant/seeds";
+
+static WRITING: KeyedLock<Uuid> = KeyedLock::new();
+
+/// Names the contents that a disk had at one time: by the move that took the guest away then, or at random.
+pub(crate) type Version = MigrationId;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Register {
+    pub name: String,
+    /// At most one for each path.
+    pub seeds: Vec<Seed>,
+    /// Of the disks on which the domain runs here.
+    pub descents: Vec<Descent>,
+}
+
+/// An older copy of one disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Seed {
+    /// The disk's path.
+    pub path: PathBuf,
+    /// Where the seed is. Only a device is at the disk's own path.
+    pub file: PathBuf,
+    /// See [`decant_vmm::disks::place_id`].
+    pub place: String,
+    pub format: String,
+    pub origin: SeedOrigin,
+    /// The move that has left it behind, for as long as it is a whole disk.
+    pub left_by: Option<MigrationId>,
+    pub state: State,
+    /// The space that it is to take, until a copy ahead has first come through.
+    pub booked_bytes: u64,
+    /// `None` for what is never removed, and while a move writes it.
+    pub expires_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum State {
+    /// It is being written, or nobody saw that end.
+    Open,
+    /// While the `seal` holds, it has the disk's contents of that `version`, or later ones.
+    Sealed { seal: Seal, version: Option<Version> },
+    /// It may have the disk's `real` name, which Prepare needs.
+    Lent { real: PathBuf, write_stamp: String, version: Option<Version> },
+}
+
+/// Where one of a running domain's disks came from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Descent {
+    pub path: PathBuf,
+    pub place: String,
+    /// The moves that have brought its contents, the latest first. Each of them has completed.
+    pub moves: Vec<MigrationId>,
+}
+
+impl Seed {
+    pub fn is_device(&self) -> bool {
+        self.file == self.path
+    }
+
+    /// Whether it is decant's own, and holds nothing that anyone could want.
+    pub fn is_partial_copy(&self) -> bool {
+        !self.is_device() && self.left_by.is_none()
+    }
+}
+
+impl Register {
+    /// Takes the place of any other seed of that disk.
+    pub fn put(&mut self, seed: Seed) {
+        self.seeds.retain(|other| other.path != seed.path);
+        self.seeds.push(seed);
+    }
+}
+
+pub(super) fn read(uuid: Uuid) -> Register {
+    let json = fs::read(path_of(uuid)).unwrap_or_default();
+    serde_json::from_slice(&json).unwrap_or_default()
+}
+
+pub(super) fn all() -> impl Iterator<Item = (Domain, Register)> {
+    let uuids = entries(DIRECTORY).filter_map(|path| path.file_name()?.to_str()?.parse().ok());
+    uuids.map(|uuid| {
+        let register = read(uuid);
+        (Domain { name: register.name.clone(), uuid }, register)
+    })
+}
+
+/// Returns once the change would outlast a power cut. An empty register has no file.
+pub(super) fn update(domain: &Domain, change: impl FnOnce(&mut Register)) -> io::Result<()> {
+    let (_writing, path) = (WRITING.lock(domain.uuid), path_of(domain.uuid));
+    let before = Register { name: domain.name.clone(), ..read(domain.uuid) };
+    let mut after = before.clone();
+    change(&mut after);
+    if after.seeds.is_empty() && after.descents.is_empty() {
+        durable::unless_missing(fs::remove_file(&path).and_then(|()| sync_parent(&path)))
+    } else if after != before {
+        durable::replace(&path, &serde_json::to_vec(&after)?, PRIVATE)
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether a partial copy of that name is one of the domain's seeds.
+pub(crate) fn has_seed_at(uuid: Uuid, file: &Path) -> bool {
+    read(uuid).seeds.iter().any(|seed| seed.file == file)
+}
+
+fn path_of(uuid: Uuid) -> PathBuf {
+    Path::new(DIRECTORY).join(uuid.to_string())
+}

@@ -1,0 +1,48 @@
+# Keeping seeds
+
+**Problem.** Nothing of a local disk was ever reused. After a cancel at 90% the whole disk went again, and so it did on the way back, where a logical volume first had to be zeroed by hand. And all of it had to go within the maintenance window.
+
+**Choice.** One kind of thing, a *seed*, for all three cases, and two questions that are answered apart (`storage/kept/rules.rs`): may it be overwritten, and what does it lack? The second always has a safe answer, digests, so every doubt about a bitmap costs only time. The first has none, so every doubt leaves the file alone.
+
+## A seed is a partial copy that a register lists
+
+A failed move's file already had a name of decant's own, and was removed by a sweep. Now the sweep passes over what a register lists. So a crash needs no step of its own, a lost register removes the files, and so does 0.3.0 after a rollback.
+The register is not in the ledger, since a damaged ledger bars a domain's moves, and nothing here is worth that.
+
+Prepare opens the disk's real path, so a seed has that name for a moment. The register says so first, and the sweep takes the name back. A definition on that host could start a guest on it meanwhile, so no file is lent while there is one.
+
+## When an old disk may be overwritten
+
+The first idea was that the move away had completed. That is not enough: the guest may since have been lost with its host, and restored from a backup that is older than the old disk.
+So each destination notes which completed moves have filled which file, and passes that *lineage* on with each offer. An old disk is overwritten only for a disk whose lineage has the move that left it.
+
+It must also be unchanged since the pause, and not only since it was set aside: someone may have resumed the source's copy in between. The pause's stamp is kept in memory, which also rules out a file that a power cut has left without its cached writes.
+
+| to prove a device unchanged | |
+| --- | --- |
+| A hash of all of it | It reads terabytes on a host that is about to reboot, and again as the guest returns. |
+| The kernel's count of written sectors | Exact, but it starts again at a reboot, which is what a drain is for. **Taken,** within one boot. |
+| A count of 0, and a sample of the contents | **Taken** after a reboot. It misses a write that was made with no agent there, in an earlier boot or activation, and that is in neither end nor any sampled block. The bitmap is not trusted then. |
+
+## When a bitmap is trusted
+
+The destination names a *version*, if its seal holds. The source trusts its bitmap of that name if the QEMU, the node, the size and libvirt's numbers for the chain are the same, and no block job runs.
+
+- **A shrink is not recorded.** QEMU truncates a bitmap with its disk, so a disk that shrinks and grows again has zeros where the seed has data, and a clean bitmap. A second, disabled bitmap has only the last bits set, which a shrink clears.
+  No command sets a bit, so they are merged from a `null-co` node that was written to. Sending the disk's trailing zeros in each pass would also do, but those are 99 GiB of a nearly empty disk.
+- **The way back's bitmap is added between Finish and the resume,** by three monitor commands. Anyone can resume the guest from Finish on, so it counts only if the guest is still paused afterwards, and has written nothing.
+  We meant to use libvirt's reason for the pause, but Finish sets that to `user`.
+- **A pass that fails keeps the earlier version.** It has written only what the disk held at some time since, and each block in which that differs is in the bitmap. Otherwise each reboot of a destination in mid-pass would have both hosts read the disk.
+  A failed move does not keep it, since a mirror of the whole disk may zero its target first.
+- A qcow2 seed with no seal goes through `qemu-img check`. Two clusters in one place would not show in their digests until the second was written.
+
+## Copies ahead
+
+Each pass is admitted by a dry run's description and checks. A cheaper path for refreshes would have needed its own proof that the destination's base is still the same.
+The two agents agree on a pass at the stream port, since under a controller they need not reach each other's API.
+
+A device is not copied ahead. A crash in a pass would leave it with data that nothing proves to be decant's, so that a lost seed would cost a zeroing by hand. A marker in place of its first block would mend that.
+
+A bitmap can be read only through QEMU's one NBD server, which libvirt needs for a pull backup. So the server runs only while it is used, and KS1 is what remains. Holding libvirt's job meanwhile would have such a backup wait and not fail, but would show the tenant a migration every few seconds.
+
+**Tests.** `disks::seeds` in the lab. Its `planted_…` tests show that each rule's planted bug corrupts a disk or loses an old one.
