@@ -112,7 +112,7 @@ pub struct Progress {
     pub done_bytes: u64,
     /// How many of those it had already, by their digests.
     pub matched_bytes: u64,
-    /// The bytes of the frames both ways, after compression, with the digests.
+    /// The bytes of the frames both ways, after compression, with the digests but no pings.
     pub wire_bytes: u64,
     /// How many times a pass has dialled again after a broken connection.
     pub reconnections: u32,
@@ -124,7 +124,7 @@ pub enum FlowError {
     /// See [`Outflow::cancel`].
     #[error("the copy was cancelled")]
     Cancelled,
-    /// A [`DiskReader`] failed.
+    /// A [`DiskReader`] failed, or hangs.
     #[error("cannot read a disk: {0}")]
     Read(String),
     /// A [`DiskWriter`] has no space left.

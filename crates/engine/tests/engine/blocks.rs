@@ -382,6 +382,27 @@ fn a_cancel_ends_a_pass_whose_read_hangs() {
 }
 
 #[test]
+fn pings_are_no_progress() {
+    let (copying, pongs) = (Copying::onto_zeros(noise(1, BLOCK)), Arc::new(AtomicUsize::new(0)));
+    let counted = pongs.clone();
+    let flow = copying.tapped(pass, move |_| {
+        counted.fetch_add(1, SeqCst);
+        Fate::Pass
+    });
+    let (watched, has_ended) = (flow.clone(), Flag::default());
+    let ended = has_ended.clone();
+    copying.disks[0].before(move |_| {
+        until("some pings are answered", || pongs.load(SeqCst) > 10);
+        watched.cancel();
+        ended.wait("the pass has ended");
+        Ok(())
+    });
+    assert_eq!(flow.pass(&copying.all(), Manner::OntoZeros), Err(FlowError::Cancelled));
+    assert_eq!(flow.progress(), Progress { total_bytes: BLOCK_BYTES, ..Progress::default() });
+    has_ended.raise();
+}
+
+#[test]
 fn a_wrong_ticket_host_size_or_extent_is_refused_before_any_write() {
     let (hosts, disks) = (Hosts::new(), [noise(1, MIB)]);
     let mut copying = Copying::on(hosts.pair(Postcopy::Auto, None), &disks, &[vec![0; MIB]]);

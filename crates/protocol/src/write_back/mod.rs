@@ -97,6 +97,14 @@ impl Default for WriteBack {
     }
 }
 
+fn is_planted(bug: Sabotage) -> bool {
+    #[cfg(test)]
+    if tests::PLANTED.get() == Some(bug as usize) {
+        return true;
+    }
+    bug.is_on()
+}
+
 fn is_change(request: &Request) -> bool {
     request.command == Command::Change && !request.range.is_empty()
 }
@@ -111,8 +119,10 @@ impl WriteBack {
     pub fn admit(&mut self, request: &Request, now: Duration) -> Option<u64> {
         let Request { range, command, .. } = request;
         let must_wait = match command {
-            Command::Barrier => !self.changes.is_empty() && !Sabotage::FlushPassesWrites.is_on(),
-            _ if Sabotage::OverlapsUnordered.is_on() => false,
+            Command::Barrier => {
+                !self.changes.is_empty() && !is_planted(Sabotage::FlushPassesWrites)
+            }
+            _ if is_planted(Sabotage::OverlapsUnordered) => false,
             _ => self.changes.range(..range.end).next_back().is_some_and(|it| *it.1 > range.start),
         };
         if must_wait || self.has_failed || self.open.len() - self.promises >= MAX_UNANSWERED {
@@ -134,7 +144,7 @@ impl WriteBack {
     pub fn on_whole(&mut self, cookie: u64) {
         let is_early = |request: &Request| {
             is_change(request)
-                || request.command == Command::Barrier && Sabotage::FlushAnsweredEarly.is_on()
+                || request.command == Command::Barrier && is_planted(Sabotage::FlushAnsweredEarly)
         };
         if self.takes_flush && self.open.get(&cookie).is_some_and(|open| is_early(&open.request)) {
             self.waiting.push_back(cookie);
@@ -166,7 +176,7 @@ impl WriteBack {
     /// Whether the move must fail if the stream ends now. A client that connected again would flush with
     /// success, and never learn what was lost.
     pub fn is_broken(&self) -> bool {
-        (self.has_failed || self.promises > 0) && !Sabotage::FailedWriteForgotten.is_on()
+        (self.has_failed || self.promises > 0) && !is_planted(Sabotage::FailedWriteForgotten)
     }
 
     /// For how long a promise has waited while the server has answered nothing. `None` if all are kept.
@@ -181,7 +191,8 @@ impl WriteBack {
         let Open { request, sent_at, is_promised } =
             open.ok_or(Malformed::Invalid("it answers no NBD request"))?.clone();
         self.heard_at = now;
-        let may_fail = request.command == Command::Other || Sabotage::FailedWriteForgotten.is_on();
+        let may_fail =
+            request.command == Command::Other || is_planted(Sabotage::FailedWriteForgotten);
         if let Some(error) = error.filter(|_| !may_fail) {
             return Err(Failure::Refused(error));
         }

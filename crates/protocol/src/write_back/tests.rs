@@ -1,10 +1,16 @@
 //! A client that behaves as QEMU does, and a server that keeps no order, on either side of the cache.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use proptest::prelude::*;
+use proptest::test_runner::{Config, TestRng, TestRunner};
 
 use super::*;
+
+thread_local! {
+    pub static PLANTED: Cell<Option<usize>> = const { Cell::new(None) };
+}
 
 const BLOCKS: usize = 12;
 const BLOCK: u64 = 64 << 10;
@@ -173,27 +179,24 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![ask, serve]
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(3000))]
-
-    #[test]
-    fn a_client_cannot_tell_the_cache_from_its_server(
-        steps in prop::collection::vec((step(), 0..6_u64), 0..120),
-        is_extended: bool,
-    ) {
+fn check(mut runner: TestRunner) -> Result<(), String> {
+    let steps = prop::collection::vec((step(), 0..6_u64), 0..120);
+    let outcome = runner.run(&(steps, any::<bool>()), |(steps, is_extended)| {
         let mut world = World { cache: negotiated(5), is_extended, ..World::default() };
         for (step, ms) in steps {
             world.now += Duration::from_millis(ms);
             match step {
                 Step::Ask { kind, flags, blocks } => world.ask(kind, flags, blocks),
-                Step::Serve { place, fails } => if let Err(failure) = world.serve(place, fails) {
-                    prop_assert!(failure == Failure::Refused(28) && world.cache.is_broken());
-                    world.ask(FLUSH, 0, 0..0);
-                    world.pump();
-                    (0..8).for_each(|_| _ = world.serve(0, false));
-                    prop_assert!(world.cache.take_replies().is_empty());
-                    return Ok(());
-                },
+                Step::Serve { place, fails } => {
+                    if let Err(failure) = world.serve(place, fails) {
+                        prop_assert!(failure == Failure::Refused(28) && world.cache.is_broken());
+                        world.ask(FLUSH, 0, 0..0);
+                        world.pump();
+                        (0..8).for_each(|_| _ = world.serve(0, false));
+                        prop_assert!(world.cache.take_replies().is_empty());
+                        return Ok(());
+                    }
+                }
             }
             world.pump();
         }
@@ -203,6 +206,28 @@ proptest! {
         world.drain();
         prop_assert!(world.slots.iter().all(Option::is_none) && !world.cache.is_broken());
         prop_assert_eq!(world.durable, world.known);
+        Ok(())
+    });
+    outcome.map_err(|error| error.to_string())
+}
+
+fn config() -> Config {
+    Config { cases: 3000, failure_persistence: None, ..Config::default() }
+}
+
+#[test]
+fn a_client_cannot_tell_the_cache_from_its_server() {
+    check(TestRunner::new(config())).unwrap();
+}
+
+#[test]
+fn it_can_tell_if_any_rule_is_broken() {
+    use Sabotage::*;
+    for bug in [FlushPassesWrites, FlushAnsweredEarly, OverlapsUnordered, FailedWriteForgotten] {
+        PLANTED.set(Some(bug as usize));
+        let config = Config { max_shrink_iters: 0, ..config() };
+        let rng = TestRng::deterministic_rng(config.rng_algorithm);
+        assert!(check(TestRunner::new_with_rng(config, rng)).is_err(), "{bug:?}");
     }
 }
 

@@ -30,7 +30,7 @@ const STUCK: Duration = Duration::from_secs(5);
 /// A pass fails if sessions break for this long with nothing settled.
 const GIVE_UP: Duration = Duration::from_secs(30);
 
-/// It also fails if a call to the destination's disk takes this long. A flush can take minutes.
+/// It also fails if a call to either host's disk takes this long. A flush can take minutes.
 const HUNG_DISK: Duration = Duration::from_secs(600);
 
 /// A copy ahead waits this long after its destination last had a move's frame.
@@ -60,7 +60,8 @@ struct Session<'a> {
     workers: Arc<Workers>,
     control: Connection,
     timers: &'a mut Timers,
-    /// Since the last pong, since the last sign that an answer is on its way, and since the last answer.
+    /// Since the last pong, since the last sign that an answer is on its way, and since a disk last
+    /// answered.
     unheard: IdleTimer,
     stuck: IdleTimer,
     unanswered: IdleTimer,
@@ -71,6 +72,8 @@ struct Session<'a> {
     yields_until: Instant,
     /// The bytes that TCP had delivered on the streams when that was last read, and when it is next.
     delivered: (u64, Instant),
+    /// As last read.
+    done_bytes: u64,
     has_unread: bool,
     is_flushing: bool,
 }
@@ -143,6 +146,7 @@ pub fn run(
         next_reading: now,
         yields_until: now,
         delivered: (0, now),
+        done_bytes: 0,
         has_unread: true,
         is_flushing: false,
     };
@@ -238,8 +242,11 @@ impl Session<'_> {
                 }
                 frame => frame?.1,
             };
-            self.flow.count_wire_bytes(HEADER_BYTES + body.len());
-            match message::decode(body).map_err(net::Error::from)? {
+            let answer = message::decode(body).map_err(net::Error::from)?;
+            if !matches!(answer, ToReader::Pong(_)) {
+                self.flow.count_wire_bytes(HEADER_BYTES + body.len());
+            }
+            match answer {
                 ToReader::Flushed if self.is_flushing => return Ok(true),
                 ToReader::Failed(Failure { is_full, text }) => {
                     let error = if is_full { FlowError::Full } else { FlowError::Write };
@@ -347,8 +354,14 @@ impl Session<'_> {
     }
 
     fn check_timers(&mut self, now: Instant) -> Result<(), Ended> {
-        if !(self.is_flushing || self.workers.state.lock().backlog.awaits_answer()) {
+        let awaits_answer = self.is_flushing || self.workers.state.lock().backlog.awaits_answer();
+        if !awaits_answer {
             self.stuck.on_progress();
+        }
+        let done_bytes = self.flow.progress.lock().done_bytes;
+        if !(awaits_answer || self.workers.is_reading())
+            || std::mem::replace(&mut self.done_bytes, done_bytes) != done_bytes
+        {
             self.unanswered.on_progress();
         }
         if self.stuck.idle() > TICK && now >= self.delivered.1 {
@@ -364,7 +377,8 @@ impl Session<'_> {
             () if self.unheard.idle() > STUCK => Err(Ended::Broken("it has gone silent".into())),
             () if self.stuck.idle() > STUCK => Err(Ended::Broken("a stream is stuck".into())),
             () if self.unanswered.idle() > HUNG_DISK => {
-                Err(Ended::ForGood(FlowError::Write("its disk hangs".into())))
+                let error = if awaits_answer { FlowError::Write } else { FlowError::Read };
+                Err(Ended::ForGood(error(format!("it has not answered for {HUNG_DISK:?}"))))
             }
             () => Ok(()),
         }

@@ -39,6 +39,7 @@ pub struct Workers {
     span: tracing::Span,
     buffer_pool: Arc<BufferPool>,
     waiting_frames: AtomicUsize,
+    readers: AtomicUsize,
     /// A moving average over recent blocks, after some are left out and the rest are encoded.
     wire_bytes_per_block: AtomicUsize,
 }
@@ -112,6 +113,7 @@ impl Workers {
             span: tracing::Span::current(),
             buffer_pool: BufferPool::shared(),
             waiting_frames: 0.into(),
+            readers: 0.into(),
             wire_bytes_per_block: PAGE_BYTES.into(),
         }
     }
@@ -123,6 +125,11 @@ impl Workers {
     /// How many blocks are likely to fill a frame.
     pub fn batch_blocks(&self) -> u32 {
         narrow(self.frame_bytes() / self.wire_bytes_per_block.load(Relaxed))
+    }
+
+    /// Whether a worker waits for a disk.
+    pub fn is_reading(&self) -> bool {
+        self.readers.load(Relaxed) > 0
     }
 
     /// Another worker is of no use while a frame waits for the link's scheduler.
@@ -168,7 +175,10 @@ impl Workers {
     ) -> io::Result<()> {
         let (flow, sender, frame_bytes) = (&self.flow, &self.senders[stream], self.frame_bytes());
         // A slow disk must not keep cores from the moves.
-        let matched = core.idle(|| self.read(task, builder))?;
+        self.readers.fetch_add(1, Relaxed);
+        let matched = core.idle(|| self.read(task, builder));
+        self.readers.fetch_sub(1, Relaxed);
+        let matched = matched?;
         if builder.is_empty() {
             self.on_encoded(task, 0);
             let mut state = self.state.lock();
