@@ -321,6 +321,7 @@ impl Libvirt {
             directories,
             devices,
             storage_servers,
+            vouched_servers: &self.vouched_servers,
             emulators,
             interfaces: interfaces.as_deref().unwrap_or(&["*".into()]),
             libraries: &LIBRARIES,

@@ -17,7 +17,7 @@ use decant_vmm::disks::Marks;
 use decant_vmm::{Error, Process};
 
 use crate::carrier::layout::Layout;
-use crate::carrier::qemu;
+use crate::carrier::{backends, qemu};
 use crate::inventory::open_images::has_hung_image;
 use crate::ledger::Place;
 use crate::offer::HANGS;
@@ -160,6 +160,7 @@ impl<'a> Request<'a> {
             .map_err(failed)?
             .map_or(Ok(()), Err)
             .map_err(failed)?;
+        backends::check_connected(connection, domain, &xml).map_err(failed)?;
         libvirt.check_no_lazy_refcounts(connection, domain).map_err(failed)?.map_err(failed)?;
         let mirrored = if is_engine {
             let copies = self.order().map(|order| &order.copies);

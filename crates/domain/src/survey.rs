@@ -9,6 +9,7 @@ use decant_libvirt::{
     Connection, Domain, DomainXml, Error, LongJob, PauseReason, State, Uuid, XmlView, flags,
 };
 
+use crate::carrier::backends;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::qemu_log::{Tracking, find_doubt};
@@ -338,6 +339,10 @@ impl Survey {
         };
         let vetoed = veto::of_domain(&mut self.connection, domain, &xml);
         vetoed.map_err(|cause| unseen(&cause))?.map_or(Ok(()), Err)?;
+        if *activity == Activity::Running {
+            let connected = backends::check_connected(&mut self.connection, domain, &xml);
+            connected.map_err(|cause| Vetoed::for_now(&cause.to_string()))?;
+        }
         // Neither engine could move it safely.
         let plan = self.libvirt.plan_disks(&mut self.connection, domain);
         let plan =

@@ -4,27 +4,64 @@
 use roxmltree::Node;
 
 use crate::DomainXml;
-use crate::xml::child;
+use crate::xml::{child, is_named};
+
+/// A disk, a card or a file system that has a backend.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ServedDevice {
+    /// QEMU's id for it. Only a running domain's XML is sure to have that.
+    pub alias: Option<String>,
+    /// Whether it is a network card.
+    pub is_card: bool,
+    /// Whether its queues are split rings, at addresses that no IOMMU translates.
+    pub has_plain_rings: bool,
+}
+
+/// Where QEMU and a backend meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackendSocket<'a> {
+    /// As the XML has it.
+    pub path: &'a str,
+    /// Whether QEMU listens there, and the backend connects.
+    pub is_qemus: bool,
+}
 
 impl DomainXml<'_> {
-    /// Whether a disk, a card or a file system of the domain's has a backend.
+    /// Whether any of the domain's devices has a backend.
     pub fn has_backend(&self) -> bool {
-        self.served_devices().next().is_some()
+        self.served_elements().next().is_some()
+    }
+
+    /// Those that have.
+    pub fn served_devices(&self) -> impl Iterator<Item = ServedDevice> {
+        self.served_elements().map(|device| {
+            let of = |element, name| child(device, element)?.attribute(name);
+            ServedDevice {
+                alias: of("alias", "name").map(String::from),
+                is_card: is_named(device, "interface"),
+                has_plain_rings: ["packed", "iommu"]
+                    .iter()
+                    .all(|name| of("driver", name) != Some("on")),
+            }
+        })
     }
 
     /// The sockets that the XML names for backends. libvirt chooses that of a virtiofsd which it starts.
-    pub fn backend_sockets(&self) -> impl Iterator<Item = &str> {
-        let sources = self.served_devices().filter_map(|device| child(device, "source"));
-        sources.filter_map(|source| source.attribute("path").or(source.attribute("socket")))
+    pub fn backend_sockets(&self) -> impl Iterator<Item = BackendSocket<'_>> {
+        let sources = self.served_elements().filter_map(|device| child(device, "source"));
+        sources.filter_map(|source| {
+            let path = source.attribute("path").or(source.attribute("socket"))?;
+            Some(BackendSocket { path, is_qemus: source.attribute("mode") == Some("server") })
+        })
     }
 
     /// The directories that the virtiofsds which libvirt starts give to the guest.
     pub fn served_directories(&self) -> impl Iterator<Item = &str> {
-        let sources = self.served_devices().filter_map(|device| child(device, "source"));
+        let sources = self.served_elements().filter_map(|device| child(device, "source"));
         sources.filter_map(|source| source.attribute("dir"))
     }
 
-    pub(crate) fn served_devices(&self) -> impl Iterator<Item = Node<'_, '_>> {
+    fn served_elements(&self) -> impl Iterator<Item = Node<'_, '_>> {
         let is_virtiofs = |device: &Node<'_, '_>| {
             child(*device, "driver").and_then(|driver| driver.attribute("type")) == Some("virtiofs")
         };

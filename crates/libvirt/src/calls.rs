@@ -135,6 +135,12 @@ impl Connection {
         Ok(Decoder::new(&reply).string()?)
     }
 
+    /// A running domain's XML as it is on this host, which alone has the aliases of its devices.
+    pub fn xml_with_aliases(&mut self, domain: &Domain) -> Result<String, Error> {
+        let reply = self.call(GET_XML_DESC, domain.encode().u32(0))?;
+        Ok(Decoder::new(&reply).string()?)
+    }
+
     /// All of a domain's RAM, for when its XML cannot tell.
     pub fn memory_mib(&mut self, domain: &Domain) -> Result<u64, Error> {
         Ok(Decoder::new(&self.call(GET_MAX_MEMORY, domain.encode())?).u64()?.div_ceil(1024))

@@ -51,7 +51,7 @@ pub enum Role {
     },
     /// It is a source of random numbers.
     Special,
-    /// It is a socket that libvirt or QEMU makes, in place of whatever is there.
+    /// It is a socket that libvirt or QEMU makes, in place of whatever is there, or that of a vhost-user backend.
     Listener,
     /// It is a kernel, firmware or a log.
     Plain,
@@ -102,7 +102,11 @@ impl NamedFile {
                 Self { role: Role::Special, on_every_host, ..plain }
             }
             (_, Some("socket")) => listener,
-            ("source", Some("path")) if parent.attribute("type") == Some("unix") => listener,
+            ("source", Some("path"))
+                if matches!(parent.attribute("type"), Some("unix" | "vhostuser")) =>
+            {
+                listener
+            }
             ("kernel" | "initrd" | "rom" | "entry", _) => plain,
             _ => Self { is_written: true, is_qcow2, ..plain },
         }
@@ -138,7 +142,10 @@ impl DomainXml<'_> {
                 continue;
             }
             // Only sanlock opens a lease's file or device, and only for a source that is trusted.
-            if is_named(parent, "lease") {
+            // The same holds for running a virtiofsd.
+            if is_named(parent, "lease")
+                || is_named(parent, "filesystem") && is_named(element, "binary")
+            {
                 continue;
             }
             let is_image = is_named(element, "source")

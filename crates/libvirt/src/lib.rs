@@ -38,6 +38,7 @@ mod xml;
 use std::io;
 use std::path::PathBuf;
 
+pub use crate::backends::{BackendSocket, ServedDevice};
 pub use crate::calls::{Begun, XmlView};
 pub use crate::connection::Connection;
 pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie};

@@ -25,6 +25,7 @@ fn verdict(xml: &str) -> Result<Verdict, String> {
             "san:3260".into(),
             "/etc/ceph/ceph.conf".into(),
         ],
+        vouched_servers: &["/run/vhost/*".into()],
         interfaces,
         libraries: &[LIBRARY],
     };
@@ -110,7 +111,7 @@ fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
     assert_eq!(vet(WEB), Ok(()));
     for (xml, named) in [
         (device("<hostdev mode='subsystem' type='pci'/>"), "devices/hostdev"),
-        (device("<interface type='vhostuser'/>"), "type='vhostuser'"),
+        (device("<interface type='vdpa'/>"), "type='vdpa'"),
         (device("<interface type='bridge'><script path='/srv/vms/x'/></interface>"), "script"),
         (device("<interface xmlns:x='urn:x' x:type='bridge'/>"), "namespace"),
         (device("<serial type='dev'><source path='/srv/vms/x'/></serial>"), "type='dev'"),
@@ -292,6 +293,38 @@ fn an_iommu_virtio_mem_and_ram_that_is_discarded_pass() {
         (shared_file, dimm, "private mapping"),
     ] {
         assert!(with(backing, device).unwrap_err().contains(cause), "{backing} {device}");
+    }
+}
+
+#[test]
+fn a_backends_socket_needs_the_operators_word() {
+    let with =
+        |device: &str| verdict(&edited("</devices>", &format!("{device}</devices>"))).unwrap();
+    let card =
+        "<interface type='vhostuser'><source type='unix' path='@' mode='server'/></interface>";
+    let disk = "<disk type='vhostuser'><driver type='raw'/><source type='unix' path='@'/></disk>";
+    let files = "<filesystem><driver type='virtiofs'/><source socket='@'/><target dir='/a,b'/></filesystem>";
+    for device in [card, disk, files] {
+        assert_eq!(with(&device.replace('@', "/run/vhost/web")).for_engine(false), Ok(()));
+        for socket in
+            ["/run/vhost/../libvirt/libvirt-sock", "/srv/vms/web", "/var/lib/libvirt/qemu/web"]
+        {
+            let verdict = with(&device.replace('@', socket));
+            assert!(verdict.may_start(false).unwrap_err().contains("`vouched_servers`"));
+            assert_eq!(verdict.for_engine(true), Ok(()));
+        }
+    }
+    let own = "<filesystem><driver type='virtiofs'/><binary path='/usr/libexec/virtiofsd'/>\
+               <source dir='/srv/vms/web'/></filesystem>";
+    assert_eq!((with(own).risks.len(), with(own).for_engine(true)), (2, Ok(())));
+    for (device, cause) in [
+        (disk.replace("type='raw'", "type='raw' packed='on'"), "packed"),
+        (disk.replace("type='raw'", "type='raw' iommu='on'"), "IOMMU"),
+        (card.replace("<source", "<backend type='passt'/><source"), "interface/backend"),
+        (files.replace("<driver type='virtiofs'/>", ""), "9p"),
+    ] {
+        let refusal = with(&device.replace('@', "/run/vhost/web")).for_engine(true).unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
     }
 }
 

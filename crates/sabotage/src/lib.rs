@@ -82,6 +82,8 @@ pub enum Sabotage {
     QemuLogUnused,
     /// QEMU's own dirty log never has one page in eight.
     LogMissesPages,
+    /// What a vhost-user backend writes after the pause is not sent.
+    LateRequestsIgnored,
     /// A disk's block of a broken session is written after a later session's.
     LateBlocksLand,
     /// A pass of disk blocks ends with no flush.

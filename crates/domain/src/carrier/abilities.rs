@@ -60,7 +60,7 @@ fn missing_command(commands: &Value, xml: &DomainXml<'_>) -> Option<&'static str
         ("xen-save-devices-state", true),
         ("x-query-ramblock", true),
         ("query-stats", xml.uses_kvm()),
-        ("x-query-virtio-queue-status", xml.has_disks()),
+        ("x-query-virtio-queue-status", xml.has_disks() || xml.has_backend()),
     ];
     needs.into_iter().find(|&(name, is_needed)| is_needed && !has(name)).map(|it| it.0)
 }

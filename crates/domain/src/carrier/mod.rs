@@ -1,6 +1,7 @@
 //! What carries a domain's RAM and device state to the other host.
 
 pub(crate) mod abilities;
+pub(crate) mod backends;
 mod block_search;
 pub(crate) mod confinement;
 pub(crate) mod device_stream;

@@ -8,7 +8,7 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::Error;
 
-use crate::carrier::qemu;
+use crate::carrier::{backends, qemu};
 use crate::inventory::local_files::LocalFiles;
 use crate::offer::{Accepted, Objection};
 use crate::storage::arriving::{ArrivingDisks, check_for_bitmaps};
@@ -88,6 +88,7 @@ impl Libvirt {
             .map_err(failed)?
             .map_err(failed)?;
         xmls.last().map(|live| self.check_tpm(domain, live)).transpose().map_err(failed)?;
+        xmls.last().map(backends::check_listening).transpose().map_err(failed)?;
         self.check_secrets(&offer.xml).map_err(failed)?;
         if offer.stream.is_some() {
             return self

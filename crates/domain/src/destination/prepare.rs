@@ -27,6 +27,7 @@ use crate::storage::arriving::ArrivingDisks;
 use crate::storage::files::owners::{DiskOwner, OwnersBeforePrepare};
 use crate::storage::mirror::exports;
 use crate::storage::proven_files::ProvenFiles;
+use crate::workarounds::absent_switch::AbsentSwitch;
 use crate::workarounds::tpm_placeholder;
 use crate::{Libvirt, find_qemu};
 
@@ -85,6 +86,7 @@ impl Arrival {
         let timeout = prepare_timeout(memory_mib);
         let mut exported = None;
         let sockets;
+        let switch = AbsentSwitch::watch(domain, &xml).map_err(failed)?;
         let (mut invitation, is_sealed) = match &offer.stream {
             Some(stream) => {
                 let confinement = Confinement::of_host(&mut job).map_err(failed)?;
@@ -94,7 +96,8 @@ impl Arrival {
                     let offer = Offer { cookie, ..offer.clone() };
                     qemu::prepare(&mut job, &offer, (stream, &sockets), timeout)
                 });
-                let (Invitation { cookie }, is_sealed) = prepared.map_err(failed)?;
+                let (Invitation { cookie }, is_sealed) =
+                    prepared.map_err(|error| switch.explain(failed(error)))?;
                 let cookie = state_copies::with_word_on_store(domain.uuid, &cookie);
                 (Some(Invitation { cookie: flash::welcome(&cookie) }), is_sealed)
             }
@@ -112,10 +115,12 @@ impl Arrival {
                     exports::prepare(&mut job, begun, (&socket, &sockets), &copied, timeout)
                 });
                 let is_sealed;
-                (exported, is_sealed) = prepared.map_err(cannot_carry)?;
+                (exported, is_sealed) =
+                    prepared.map_err(|error| switch.explain(cannot_carry(error)))?;
                 (None, is_sealed)
             }
         };
+        drop(switch);
         let mut prepared = Prepared { job: None, libvirt, domain, proven: None };
         let job = prepared.job.insert(job);
         let process = find_qemu(domain).map_err(failed)?.ok_or(Error::Exited)?;

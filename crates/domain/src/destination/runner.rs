@@ -14,6 +14,7 @@ use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
 use super::{Arrival, Carrier, Waiting, added_disks, ending, fleeting, seal};
+use crate::carrier::backends;
 use crate::carrier::protection::Protection;
 use crate::carrier::{emulator, flash};
 use crate::definition::{self, Stamp, file_of};
@@ -384,6 +385,9 @@ impl Runner<'_> {
                 proven.before_resume(Storage::spawn()?, pid)?;
             }
             proven.check_nodes(connection, domain, pid)?;
+        }
+        if let Some(xml) = &arrival.definer.belongings.prepared_xml {
+            backends::check_connected(connection, domain, xml)?;
         }
         if copy.stays_paused() {
             copy.activate(connection)?;

@@ -16,6 +16,7 @@ use serde_json::json;
 use super::runner::{Caller, Trouble};
 use super::stream::Sending;
 use super::{Departure, Disks};
+use crate::carrier::backends::{self, Backends};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::qemu_log::Tracking;
 use crate::carrier::saver::Saver;
@@ -182,12 +183,21 @@ impl Opening<'_> {
         };
         let mut this = Departure::new(DomainCopy::create(libvirt, self.file, record)?);
         (this.leaving, this.why_no_postcopy) = (leaving, why_no_postcopy);
+        this.backends = Backends::query(job, domain, xml).map_err(failed)?;
+        this.backends
+            .check_working(&mut backends::monitor(job, domain), self.qemu.pid())
+            .map_err(failed)?;
         if offer.stream.is_none() {
             let qemu = (self.qemu, &*this.copy.record().regions);
             let libraries = Confinement::of_host(job)?.libraries();
             let tracking = Tracking::of(libvirt.qemu_log, (job, domain), qemu, xml)?;
             let log = tracking.and_then(|how| how.open(self.qemu, libraries, xml.uses_kvm()));
             this.log = log.map_err(|why| Error::cannot_carry("be tracked", why))?;
+        }
+        if let Some(log) = this.log.as_ref().filter(|_| !this.backends.is_empty()) {
+            let (backends, pid) = (this.backends.clone(), self.qemu.pid());
+            let (libvirt, domain) = (libvirt.clone(), domain.clone());
+            log.stop_only_after(move || backends.outlast_hang(&libvirt, &domain, pid));
         }
         let saver = small_blocks
             .map(|blocks| Saver::track(&this.copy, job, blocks, (offer, this.log.clone())));

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use decant_libvirt::{Connection, Domain};
 use decant_memory::WriteLog;
+use decant_sabotage::Sabotage;
 use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
 use decant_vmm::{
@@ -26,6 +27,7 @@ use serde_json::{Value, json};
 
 use self::runner::{Caller, Runner, Trouble};
 use self::stream::Sending;
+use crate::carrier::backends::{self, Backends};
 use crate::carrier::qemu;
 use crate::carrier::qemu_log::QemuLog;
 use crate::carrier::saver::Saver;
@@ -74,6 +76,8 @@ pub struct Departure {
     disks: Disks,
     /// `None` in a later agent, which begins no handover.
     why_no_postcopy: Option<&'static str>,
+    /// Empty in a later agent, for the same reason.
+    backends: Backends,
     /// Empty in a later agent.
     servers: ServerWatch,
     /// Empty in a later agent too.
@@ -130,6 +134,7 @@ impl Departure {
             relay: OnceLock::new(),
             disks: Disks::Drain,
             why_no_postcopy: None,
+            backends: Backends::default(),
             sampler: Sampler::default(),
             hashed: None.into(),
             offered_definition: None,
@@ -192,6 +197,11 @@ impl Departure {
             Some(saver) => saver.save(job, &self.copy, qemu, || self.mirror.bitmaps())?,
             None => self.sending()?.state.lock().take().ok_or(Refusal::JobEnded)?,
         };
+        // One that was paused before its move has no request that the stream could miss.
+        if is_streamed && !self.copy.record().stays_paused {
+            let checked = self.backends.check_streamed(&mut backends::monitor(job, domain));
+            checked.map_err(|error| self.copy.blame(ACTION, error))?;
+        }
         let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, (domain, qemu)));
         let note = note.transpose().map_err(|error| self.copy.blame(ACTION, error))?;
         // The job cannot keep anyone from writing to a file of which the destination has a copy.
@@ -222,6 +232,22 @@ impl Departure {
         let reply = call(&mut monitor)?;
         *kept = Some(monitor);
         Ok(reply)
+    }
+
+    /// Calls `act` with QEMU's monitor and its process, if the domain has a backend.
+    fn with_backends<T: Default>(
+        &self,
+        action: &'static str,
+        act: impl FnOnce(&Backends, &mut backends::Qmp<'_>, i32) -> std::io::Result<T>,
+    ) -> Result<T, Error> {
+        if self.backends.is_empty() {
+            return Ok(T::default());
+        }
+        let (domain, pid) = (&self.copy.domain, self.copy.process()?.pid());
+        let outcome = self
+            .with_monitor(|it| Ok(act(&self.backends, &mut backends::monitor(it, domain), pid)));
+        let outcome = outcome.map_err(|error| self.copy.blame(action, error))?;
+        outcome.map_err(|error| self.copy.blame(action, error))
     }
 
     fn relay(&self) -> Result<&Arc<dyn Relay>, Error> {
@@ -267,7 +293,15 @@ impl Vmm for Departure {
     }
 
     fn pause(&self) -> Result<(), Error> {
-        self.attempt(Goal::Pause)
+        self.attempt(Goal::Pause)?;
+        if !self.copy.is_streamed() {
+            let written = self.with_backends("pause", Backends::settle)?;
+            if let Some(log) = self.log.as_ref().filter(|_| !Sabotage::LateRequestsIgnored.is_on())
+            {
+                written.into_iter().for_each(|addresses| log.mark_dirty(addresses));
+            }
+        }
+        Ok(())
     }
 
     fn save(&self) -> Result<Vec<u8>, Error> {
@@ -380,6 +414,7 @@ impl Vmm for Departure {
             return Err(Error::failed(ACTION, refusal));
         }
         self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
+        self.with_backends(ACTION, Backends::check_working)?;
         // `/proc` shows no request to a network disk.
         if matches!(self.disks, Disks::Drain) || !self.servers.is_empty() {
             await_completions(|command, with| self.qmp(ACTION, command, with), READ_TIMEOUT)?;
@@ -389,7 +424,7 @@ impl Vmm for Departure {
     }
 
     fn has_untracked_writes(&self) -> bool {
-        !matches!(self.disks, Disks::None)
+        !matches!(self.disks, Disks::None) || !self.backends.is_empty()
     }
 
     fn why_no_postcopy(&self) -> Option<&'static str> {

@@ -23,11 +23,16 @@ const EVENTFD: &str = "anon_inode:[eventfd]";
 /// Call it once the guest runs again after a migration's pause. It may be repeated.
 pub fn repeat(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
     let xml = connection.xml(domain, XmlView::Live)?;
-    if !DomainXml::parse(&xml).is_ok_and(|it| it.has_device_with_io_thread()) {
+    // A vhost-user backend has no way to signal a request that it completes in the pause.
+    let has_late_requests =
+        |xml: &DomainXml<'_>| xml.served_devices().any(|device| !device.is_card);
+    if !DomainXml::parse(&xml)
+        .is_ok_and(|xml| xml.has_device_with_io_thread() || has_late_requests(&xml))
+    {
         return Ok(());
     }
     if let Err(error) = for_each_eventfd(domain, &xml, signal) {
-        tracing::error!(vm = domain.name, %error, "a disk that has an I/O thread may hang");
+        tracing::error!(vm = domain.name, %error, "a disk that has an I/O thread or a backend may hang");
     }
     Ok(())
 }

@@ -26,6 +26,7 @@ pub fn feed(input: &[u8]) -> Option<()> {
         emulators,
         devices: &["/dev/vg0/*".into()],
         storage_servers: &["san".into()],
+        vouched_servers: &["/run/vhost/*".into()],
         interfaces: &["br*".into()],
         libraries: &[LIBRARY],
     };

@@ -96,7 +96,12 @@ impl<'a> Guest<'a> {
         })
     }
 
-    /// The same, for a domain that must be on `host`.
+    /// Waits until its guest has checked another file, whatever its other devices do.
+    pub fn await_progress(&mut self) -> Result<()> {
+        self.linux.await_progress()
+    }
+
+    /// As [`Self::follow`], for a domain that must be on `host`.
     pub fn expect_on(&mut self, host: &str) -> Result<()> {
         ensure!(self.follow()?, "{} is dead: {}", self.domain.name, self.last_words());
         ensure!(self.host == host, "{} is on {}, not on {host}", self.domain.name, self.host);

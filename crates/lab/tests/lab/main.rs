@@ -3,6 +3,7 @@
 mod after_a_move;
 mod answers;
 mod arrival;
+mod big_vms;
 mod chaos;
 mod checker;
 mod cli;

@@ -88,7 +88,7 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     (
         "devices",
         "",
-        "emulator disk+ controller+ interface+ serial+ parallel+ console+ channel+ input+ graphics+ \
+        "emulator disk+ filesystem+ controller+ interface+ serial+ parallel+ console+ channel+ input+ graphics+ \
          audio+ sound+ video+ hub+ redirdev+ redirfilter smartcard+ watchdog+ panic+ tpm vsock \
          ^lease+ memballoon rng+ memory+ iommu",
     ),
@@ -106,14 +106,14 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ),
     (
         "devices/disk/source",
-        "file dev protocol name tls tlsHostname pool volume mode index startupPolicy",
+        "file dev protocol name tls tlsHostname pool volume mode index startupPolicy type path",
         "host+ auth config snapshot initiator reconnect slices ^encryption seclabel+",
     ),
     ("devices/disk/source/host", "name port transport socket", ""),
     ("devices/disk/source/config", "file", ""),
     ("devices/disk/source/snapshot", "name", ""),
     ("devices/disk/source/initiator", "name", "*"),
-    ("devices/disk/source/reconnect", "delay", ""),
+    ("devices/disk/source/reconnect", "delay enabled timeout", ""),
     ("devices/disk/source/slices", "type offset size", "*"),
     ("devices/disk/target", "dev bus tray removable rotation_rate dpofua", ""),
     ("devices/disk/geometry", "cyls heads secs trans", ""),
@@ -121,6 +121,20 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
     ("devices/disk/iotune", "", "*"),
     ("devices/disk/backingStore", "type index", "format source backingStore"),
     ("devices/disk/backingStore/format", "type", "metadata_cache"),
+    (
+        "devices/filesystem",
+        "type accessmode",
+        "driver ^binary source target readonly alias address",
+    ),
+    ("devices/filesystem/driver", "type queue iommu ats packed page_per_vq", ""),
+    // libvirt runs that program as root.
+    ("devices/filesystem/binary", "path xattr", "cache sandbox thread_pool"),
+    ("devices/filesystem/binary/cache", "mode", ""),
+    ("devices/filesystem/binary/sandbox", "mode", ""),
+    ("devices/filesystem/binary/thread_pool", "size", ""),
+    // The guest is root in that directory.
+    ("devices/filesystem/source", "socket ^dir", ""),
+    ("devices/filesystem/target", "dir", ""),
     ("devices/lease", "", "lockspace key target"),
     ("devices/lease/target", "path offset", ""),
     (
@@ -144,7 +158,12 @@ pub const ELEMENTS: &[(&str, &str, &str)] = &[
          filterref rom boot acpi alias address ip+",
     ),
     ("devices/interface/mac", "address type check currentAddress", ""),
-    ("devices/interface/source", "bridge network portgroup portid macTableManager dev mode", ""),
+    (
+        "devices/interface/source",
+        "bridge network portgroup portid macTableManager dev mode type path",
+        "reconnect",
+    ),
+    ("devices/interface/source/reconnect", "enabled timeout", ""),
     ("devices/interface/target", "dev managed", ""),
     ("devices/interface/model", "type", ""),
     ("devices/interface/ip", "family address prefix", ""),
@@ -280,23 +299,27 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("seclabel", "model", "dac none apparmor selinux"),
     ("commandline/env", "name!", "LD_PRELOAD"),
     // A pool can hold any of its host's files and devices.
-    ("devices/disk", "type", "file block network ^volume"),
+    ("devices/disk", "type", "file block network vhostuser ^volume"),
     ("devices/disk", "device", "disk cdrom floppy lun"),
     ("devices/disk", "sgio", "filtered"),
     ("devices/disk", "rawio", "no"),
     ("devices/disk/source", "protocol", "rbd iscsi nbd"),
     // With `direct` the XML does not show the server, so nothing can prove it.
     ("devices/disk/source", "mode", "host"),
+    ("devices/disk/source", "type", "unix"),
     ("devices/disk/source/host", "transport", "tcp unix"),
     ("devices/disk/backingStore", "type", "file block network ^volume"),
     ("devices/disk/backingStore/format", "type", "raw qcow2"),
     ("devices/disk/driver", "type", "raw qcow2"),
     ("devices/disk/driver", "io", "threads native io_uring"),
     ("devices/disk/target", "bus", "virtio scsi sata ide usb fdc"),
+    ("devices/filesystem", "type", "mount"),
+    ("devices/filesystem/driver", "type!", "virtiofs"),
     ("devices/controller", "type!", "pci usb sata ide scsi virtio-serial ccid fdc"),
-    ("devices/interface", "type!", "bridge ethernet network direct user"),
+    ("devices/interface", "type!", "bridge ethernet network direct user vhostuser"),
     // `passthrough` takes the card from its host.
-    ("devices/interface/source", "mode", "bridge vepa private"),
+    ("devices/interface/source", "mode", "bridge vepa private client server"),
+    ("devices/interface/source", "type", "unix"),
     (
         "devices/interface/model",
         "type",

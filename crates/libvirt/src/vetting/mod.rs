@@ -4,6 +4,7 @@
 //! that it names, as root. So whatever carries the domain, XML that is not known to be safe is
 //! taken only from a host that is trusted.
 
+mod backends;
 mod disks;
 mod immovable;
 mod list;
@@ -30,6 +31,8 @@ pub struct Policy<'a> {
     pub devices: &'a [String],
     /// The servers of network disks, each as a host, a `host:port` or a path.
     pub storage_servers: &'a [String],
+    /// The sockets of vhost-user backends, among others. One that ends in `*` stands for all that begin so.
+    pub vouched_servers: &'a [String],
     /// The QEMU binaries.
     pub emulators: &'a [PathBuf],
     /// The networks, bridges and taps. A name that ends in `*` stands for all that begin so.
@@ -52,7 +55,15 @@ impl Policy<'_> {
         vet_socket_modes(xml, &mut verdict);
         self.vet_programs(xml, &mut verdict);
         self.vet_interfaces(xml, &mut verdict);
-        xml.files().iter().for_each(|file| self.vet_file(file, &mut verdict));
+        backends::vet(xml, self.vouched_servers, &mut verdict);
+        let is_backends = |file: &NamedFile| {
+            file.role == Role::Listener
+                && xml.backend_sockets().any(|socket| file.path == Path::new(socket.path))
+        };
+        xml.files()
+            .iter()
+            .filter(|file| !is_backends(file))
+            .for_each(|file| self.vet_file(file, &mut verdict));
         verdict
     }
 

@@ -52,6 +52,7 @@ pub(super) fn vet(element: Node<'_, '_>, path: &str, verdict: &mut Verdict) {
             || FREE_ATTRIBUTES.contains(&key)
             || is_firmware_entry && key == "name"
             || key == "timezone" && is_time_zone(value)
+            || path.starts_with("devices/filesystem/") && key == "dir"
             || path == "devices/disk/source" && ["dev", "name"].contains(&key);
         if value.contains('/') && !is_free {
             verdict.refuse(format!("<{name}> has a `/` in its `{key}`"));

@@ -18,7 +18,8 @@
 #define IOMMU_IOAS_MAP_FILE _IO(';', 0x8f)
 #define VHOST_VDPA_SET_STATUS _IOW(0xaf, 0x72, uint8_t)
 #define ANY_FILE (-1)
-#define POLL_US 50000
+#define FIRST_POLL_US 1000
+#define LAST_POLL_US 50000
 
 /* In postcopy a RAM file holds pages that are not final, and only QEMU's own mapping hides them. The
  * kernel marks that mapping "ui" (minor faults) until the agent has the last page. So this needs
@@ -56,8 +57,11 @@ static int await_last_page(int fd)
     int is_hidden = is_in_postcopy(fd);
     if (is_hidden > 0)
         fputs("decant: a device waits for the guest's RAM until its last page has come\n", stderr);
-    for (; is_hidden > 0; is_hidden = is_in_postcopy(fd))
-        usleep(POLL_US);
+    /* A move that has finished in precopy is only milliseconds from its end, and its guest is still paused. */
+    for (int us = FIRST_POLL_US; is_hidden > 0; is_hidden = is_in_postcopy(fd)) {
+        usleep(us);
+        us += us < LAST_POLL_US ? us / 4 : 0;
+    }
     if (is_hidden < 0) {
         fputs("decant: a device cannot have the guest's RAM, since /proc/self/smaps cannot be read\n", stderr);
         errno = EBUSY;

@@ -12,12 +12,12 @@ mod doubt;
 mod rehearsal;
 mod session;
 
-use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fmt, io};
 
 use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use decant_memory::{Doubt, HUGE_PAGE_BYTES, PAGE_BYTES, Ram, WriteLog};
@@ -130,8 +130,16 @@ impl Tracking {
             Ok(opened) => opened,
             Err(cause) => return need.map_or(Ok(None), |why| Err(refusal(why, &cause))),
         };
-        let (is_on, marked) = Default::default();
-        Ok(Some(Arc::new(QemuLog { session, qemu, need, uses_kvm, is_on, marked })))
+        let (is_on, marked, stopping) = Default::default();
+        Ok(Some(Arc::new(QemuLog {
+            session: session.into(),
+            qemu,
+            need,
+            uses_kvm,
+            is_on,
+            marked,
+            stopping,
+        })))
     }
 }
 
@@ -146,15 +154,36 @@ fn on_error(qemu: &Process, error: &session::Error) -> String {
 }
 
 /// One move's use of a QEMU's dirty log.
-#[derive(Debug)]
 pub struct QemuLog {
-    session: Session,
+    session: Arc<Session>,
     qemu: Process,
     need: Option<&'static str>,
     uses_kvm: bool,
     is_on: AtomicBool,
     /// See [`Self::mark_dirty`].
     marked: Mutex<Vec<Range<u64>>>,
+    stopping: Mutex<Stopping>,
+}
+
+/// How the log is to be stopped.
+#[derive(Default)]
+enum Stopping {
+    #[default]
+    AtOnce,
+    After(Box<dyn FnOnce() + Send>),
+    Begun,
+}
+
+impl fmt::Debug for QemuLog {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("QemuLog").field("qemu", &self.qemu).finish_non_exhaustive()
+    }
+}
+
+impl Drop for QemuLog {
+    fn drop(&mut self) {
+        self.stop();
+    }
 }
 
 impl QemuLog {
@@ -168,7 +197,15 @@ impl QemuLog {
         self.marked.lock().push(addresses);
     }
 
+    /// Has QEMU's log stay on after the move until `wait` has returned, on a thread of its own.
+    pub fn stop_only_after(&self, wait: impl FnOnce() + Send + 'static) {
+        *self.stopping.lock() = Stopping::After(Box::new(wait));
+    }
+
     fn ask(&self, command: Command, addresses: Range<u64>) -> io::Result<Vec<u64>> {
+        if matches!(*self.stopping.lock(), Stopping::Begun) {
+            return Err(io::Error::other("QEMU's dirty log has been stopped"));
+        }
         let answer = self.session.ask(command, addresses);
         answer.map_err(|error| io::Error::other(on_error(&self.qemu, &error)))
     }
@@ -215,7 +252,21 @@ impl WriteLog for QemuLog {
     }
 
     fn stop(&self) {
-        self.session.close();
+        let stopping = std::mem::replace(&mut *self.stopping.lock(), Stopping::Begun);
+        match stopping {
+            Stopping::AtOnce => self.session.close(),
+            Stopping::After(wait) => {
+                let session = self.session.clone();
+                let stop = move || {
+                    wait();
+                    session.close();
+                };
+                if std::thread::Builder::new().name("stop-log".into()).spawn(stop).is_err() {
+                    self.session.close();
+                }
+            }
+            Stopping::Begun => {}
+        }
     }
 
     fn distrust(&self, doubt: Doubt) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::backend::Backend;
+use super::served::START_SWITCH;
 use super::{Domain, Kind, SHARED_RAM, Server};
 use crate::libvirt::rig::Rig;
 use crate::libvirt::storage_server::Protocol;
@@ -238,7 +239,8 @@ impl Devices {
                     </disk>",
                 ..served(Server::StorageDaemon)
             },
-            Kind::VhostUserNet => Self { port: Port::Dpdk, ..served(Server::Dpdk) },
+            // Open vSwitch withdraws TSO from a port at which a move has failed.
+            Kind::VhostUserNet => Self { port: Port::Dpdk, card: "<model type='virtio'/><driver><host tso4='off' tso6='off'/></driver>", ..served(Server::Dpdk) },
             Kind::Virtiofs => Self {
                 uses: &["virtiofs"],
                 others: "<filesystem type='mount'>
@@ -382,13 +384,11 @@ impl Devices {
                  cable lan; ip link set lan master {NETWORK_BRIDGE}"
             ),
             // In user space, since this kernel may lack the module.
-            Port::OpenVswitch | Port::Dpdk => "mkdir -p /run/openvswitch; ovsdb-tool create /run/openvswitch/db
+            Port::OpenVswitch | Port::Dpdk => format!("mkdir -p /run/openvswitch; ovsdb-tool create /run/openvswitch/db
                  ovsdb-server /run/openvswitch/db --remote=punix:/run/openvswitch/db.sock --detach
                  ovs-vsctl --no-wait init -- set Open_vSwitch . other_config:userspace-tso-enable=true
-                 PATH=/usr/lib/openvswitch-switch-dpdk:/usr/lib/openvswitch-switch:$PATH
-                 $(command -v ovs-vswitchd-dpdk || echo ovs-vswitchd) --detach --pidfile --log-file=/run/openvswitch/log; cable switch
-                 ovs-vsctl add-br br-int -- set bridge br-int datapath_type=netdev -- add-port br-int switch"
-                .into(),
+                 {START_SWITCH}; cable switch
+                 ovs-vsctl add-br br-int -- set bridge br-int datapath_type=netdev -- add-port br-int switch"),
             Port::Macvtap => format!(
                 "cable card; for _ in $(seq {spare}); do ip link add spare type veth peer other; ip link del spare; done"
             ),

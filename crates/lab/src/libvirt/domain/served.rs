@@ -1,18 +1,28 @@
 //! The processes that serve a domain's devices by vhost-user.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
 
-use super::Domain;
+use super::{Devices, Domain, Kind};
 use crate::libvirt::rig::Rig;
 
 /// Where each host has their sockets.
 pub const SOCKET_DIRECTORY: &str = "/run/vhost";
 
+/// The build with DPDK serves ordinary ports too, and a host can run only one.
+pub const START_SWITCH: &str = "PATH=/usr/lib/openvswitch-switch-dpdk:/usr/lib/openvswitch-switch:$PATH
+    $(command -v ovs-vswitchd-dpdk || echo ovs-vswitchd) --detach --pidfile=/run/openvswitch/pid --log-file=/run/openvswitch/log";
+
 /// Holds Open vSwitch's own threads to a few percent of a core while no packet comes.
 const START_DPDK: &str = "ovs-vsctl set Open_vSwitch . other_config:dpdk-init=true other_config:pmd-sleep-max=1000 \
     other_config:dpdk-extra='--no-pci --legacy-mem --no-huge -m 256 --no-shconf --no-telemetry'";
+
+/// The storage daemon's limit, which its guest would exceed.
+const REQUESTS_A_SECOND: u64 = 50;
 
 /// A kind of backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,14 +44,20 @@ impl Server {
         let [raw, directory] = ["raw", "fs"].map(|part| domain.file(part).display().to_string());
         let keep = |command: String| {
             format!(
-                "(umask 0; while :; do {command} & echo $! >{socket}.own; wait $! || sleep 0.1; done) \
-                   >>{socket}.log 2>&1 &
-                 until [ -S {socket} ] && chmod 666 {socket}; do sleep 0.1; done"
+                "while :; do
+                   while [ -e {socket}.down ]; do sleep 0.1; done
+                   rm -f {socket}; {command} & echo $! >{socket}.own
+                   until chmod 666 {socket}; do sleep 0.02; done
+                   wait $! || :
+                 done >>{socket}.log 2>&1 &
+                 {}",
+                await_socket(domain)
             )
         };
         let script = match self {
             Self::StorageDaemon => keep(format!(
-                "qemu-storage-daemon --object throttle-group,id=slow,x-iops-total=50 \
+                "qemu-storage-daemon --object throttle-group,id=slow,x-iops-total={REQUESTS_A_SECOND} \
+                 --chardev socket,id=monitor,path={socket}.qmp,server=on,wait=off --monitor monitor \
                  --blockdev throttle,node-name=disk,throttle-group=slow,file.driver=file,file.filename={raw},file.locking=off \
                  --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path={socket},writable=on"
             )),
@@ -52,12 +68,17 @@ impl Server {
             ),
             Self::Virtiofsd => String::new(),
             Self::OwnVirtiofsd => keep(format!(
-                "/usr/libexec/virtiofsd --socket-path {socket} --shared-dir {directory} --thread-pool-size 2"
+                "/usr/libexec/virtiofsd --socket-path {socket} --shared-dir {directory} --sandbox chroot --thread-pool-size 2"
             )),
         };
         fs::create_dir_all(directory)?;
         rig.script(host, &format!("mkdir -pm 777 {SOCKET_DIRECTORY}\n{script}")).map(drop)
     }
+}
+
+/// A command that ends once QEMU can connect to the backend.
+fn await_socket(domain: &Domain) -> String {
+    format!("until [ \"$(stat -c %a {})\" = 666 ]; do sleep 0.1; done", domain.backend_socket())
 }
 
 impl Domain {
@@ -66,8 +87,61 @@ impl Domain {
         format!("{SOCKET_DIRECTORY}/{}", self.name)
     }
 
-    /// The process of the backend that a host keeps running for it.
-    pub fn backend_pid(&self, rig: &Rig, host: &str) -> Result<i32> {
-        Ok(rig.read(host, &format!("{}.own", self.backend_socket()))?.trim().parse()?)
+    /// Waits until a host's QEMU is connected to that backend, and its guest has used the device.
+    pub fn await_use(&self, rig: &Rig, host: &str) -> Result<()> {
+        rig.retry("its backend to be connected", || {
+            let sockets =
+                rig.virsh(host, &format!("qemu-monitor-command {} --hmp info chardev", self.name))?;
+            let is_it = |line: &&str| line.starts_with("chr-vu-") || line.starts_with("charnet");
+            ensure!(
+                sockets.lines().filter(is_it).all(|line| !line.contains("disconnected")),
+                "{sockets}"
+            );
+            Ok(())
+        })?;
+        Devices::of(self.kind).map_or(Ok(()), |devices| devices.await_use(rig, host, self))
+    }
+
+    /// Has its storage daemon take 8 s over each request, or go on as before.
+    pub fn hold_requests(&self, rig: &Rig, host: &str, holds: bool) -> Result<()> {
+        let limits = json!({ "bps-total": if holds { 8 << 10 } else { 0 } });
+        let arguments = json!({ "path": "slow", "property": "limits", "value": limits });
+        let connect = || Ok(UnixStream::connect(format!("{}.qmp", self.backend_socket()))?);
+        let mut monitor = rig.testbed.host(host).enter(connect)?;
+        writeln!(monitor, "{}", json!({ "execute": "qmp_capabilities" }))?;
+        writeln!(monitor, "{}", json!({ "execute": "qom-set", "arguments": arguments }))?;
+        // After its greeting, and its answer to the first.
+        let answer =
+            BufReader::new(monitor).lines().nth(2).context("its monitor has hung up")??;
+        ensure!(answer.contains("return"), "{answer}");
+        Ok(())
+    }
+
+    /// Sends a signal, such as `STOP`, to the backend that a host keeps running for it.
+    pub fn signal_backend(&self, rig: &Rig, host: &str, signal: &str) -> Result<()> {
+        let file = match self.kind {
+            Kind::VhostUserNet => "/run/openvswitch/pid".into(),
+            _ => format!("{}.own", self.backend_socket()),
+        };
+        rig.script(host, &format!("kill -{signal} $(cat {file})")).map(drop)
+    }
+
+    /// Kills that backend, and keeps it down until [`Self::restart_backend`].
+    pub fn kill_backend(&self, rig: &Rig, host: &str) -> Result<()> {
+        rig.run(host, &format!("touch {}.down", self.backend_socket()))?;
+        self.signal_backend(rig, host, "KILL")?;
+        match self.kind {
+            Kind::VhostUserNet => Ok(()),
+            _ => rig.run(host, &format!("rm {}", self.backend_socket())).map(drop),
+        }
+    }
+
+    /// Starts it again.
+    pub fn restart_backend(&self, rig: &Rig, host: &str) -> Result<()> {
+        let script = match self.kind {
+            Kind::VhostUserNet => START_SWITCH.into(),
+            _ => format!("rm {}.down\n{}", self.backend_socket(), await_socket(self)),
+        };
+        rig.script(host, &script).map(drop)
     }
 }
