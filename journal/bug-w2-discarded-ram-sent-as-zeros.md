@@ -11,7 +11,7 @@ After every read, and before that is sent, it compares. If the blocks have falle
 Blocks alone would not do on a tmpfs, where the kernel may reclaim a page that was never written. Both figures change only when a punch ends, so the check first takes the inode's lock, by an `lseek`.
 A VMM that exits and leaves its file alone still has its pages served.
 
-Vetting now refuses `discard='yes'` on a NUMA cell or a DIMM too, so such a domain goes by libvirt (`w2_memory_that_qemu_discards_as_it_exits_is_refused`).
+Vetting also refused `discard='yes'`, until [that was found needless](big-vm-kinds.md).
 
 **Cost.** Two system calls for each shared file and frame after the pause, and about six in the pause. A RAM file shows an mtime of 1970 until it is next written.
 

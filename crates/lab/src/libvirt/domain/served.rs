@@ -142,6 +142,7 @@ impl Domain {
             Kind::VhostUserNet => START_SWITCH.into(),
             _ => format!("rm {}.down\n{}", self.backend_socket(), await_socket(self)),
         };
-        rig.script(host, &script).map(drop)
+        // The switch does not start until the old one has gone.
+        rig.retry("its backend to start", || rig.script(host, &script).map(drop))
     }
 }
