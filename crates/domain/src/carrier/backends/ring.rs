@@ -63,7 +63,8 @@ impl Ring {
         let element =
             |slot: u16| self.used.saturating_add(HEAD_BYTES + u64::from(slot) * USED_ELEMENT_BYTES);
         // The index by which the device asks for a kick follows the last element.
-        let mut written = Vec::from([(self.used..element(self.entries).saturating_add(2))]);
+        let used_ring = self.used..element(self.entries).saturating_add(2);
+        let mut written = vec![used_ring];
         for number in 0..count {
             let head = u32::from_le_bytes(
                 memory.array(element(first.wrapping_add(number) % self.entries))?,
@@ -111,6 +112,9 @@ mod tests {
 
     const RING: Ring = Ring { entries: 4, descriptors: 0, available: 0x100, used: 0x200 };
 
+    /// Its address, length, flags and next.
+    type Descriptor = (u64, u32, u16, u16);
+
     impl Memory for Vec<u8> {
         fn read(&mut self, address: u64, into: &mut [u8]) -> io::Result<()> {
             let rest = self.get(address as usize..).and_then(|rest| rest.get(..into.len()));
@@ -119,7 +123,7 @@ mod tests {
     }
 
     /// RAM with those descriptors, each at its address, and those heads in the used ring.
-    fn ram(descriptors: &[(usize, (u64, u32, u16, u16))], heads: [u8; 4]) -> Vec<u8> {
+    fn ram(descriptors: &[(usize, Descriptor)], heads: [u8; 4]) -> Vec<u8> {
         let mut ram = vec![0; 0x400];
         for &(at, (address, bytes, flags, next)) in descriptors {
             let fields = [
