@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-disks bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-disks bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -172,6 +172,12 @@ paging: test-packages nextest
 vhost-net: test-packages nextest
 	$(MAKE) test-guests sabotage
 	scripts/test --test lab --run-ignored only kinds::vhost_net
+
+# Domains that QEMU's own dirty log tracks: under the lab's faults, and with 1 GiB pages or a nested guest in the nested machine.
+qemu-log: test-packages nextest
+	$(MAKE) test-guests sabotage
+	scripts/test --test lab --run-ignored only qemu_log::
+	DECANT=target/debug/decant checks/findings/libvirt/loader-kills.sh
 
 # Moves by each carrier under enforcing AppArmor and SELinux, in the nested machine. See docs/platforms.md.
 confined: test-packages nextest

@@ -2,7 +2,7 @@
 
 OUT := ../target/guests
 
-all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/disk.elf $(OUT)/linux.initrd $(OUT)/orphaned-locks.so
+all: $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/disk.elf $(OUT)/inner.elf $(OUT)/linux.initrd $(OUT)/orphaned-locks.so
 
 $(OUT)/metal.elf: PROGRAM := metal/work.c
 $(OUT)/replay.elf: PROGRAM := metal/replay.c
@@ -12,6 +12,11 @@ $(OUT)/metal.elf $(OUT)/replay.elf $(OUT)/disk.elf: $(wildcard metal/*)
 	$(CC) -O2 -Wall -Wextra -ffreestanding -nostdlib -static -fno-pie -no-pie -mgeneral-regs-only \
 		-fno-stack-protector -fcf-protection=none -fno-asynchronous-unwind-tables \
 		-Wl,--build-id=none,--no-warn-rwx-segments -T metal/layout.ld metal/start.S $(PROGRAM) -o $@
+
+$(OUT)/inner.elf: inner/inner.c
+	mkdir -p $(OUT)
+	$(CC) -m32 -O1 -Wall -Wextra -Wno-main -ffreestanding -nostdlib -static -fno-pic -no-pie -fno-stack-protector \
+		-fcf-protection=none -Wl,-N,-Ttext=0x100000,--build-id=none,--no-warn-rwx-segments $< -o $@
 
 # For the libvirtd that starts them.
 $(OUT)/orphaned-locks.so: orphaned-locks.c

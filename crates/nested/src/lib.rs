@@ -18,6 +18,8 @@ use anyhow::{Context, Result, ensure};
 pub const CPUS: usize = 4;
 
 const NODE_MIB: u64 = 1024;
+/// Each node then has one whole GiB, at a multiple of that, besides what its kernel takes.
+const NODE_MIB_WITH_1G_PAGES: u64 = 2560;
 const SWAP_BYTES: u64 = 1 << 30;
 
 /// This only turns a hang into a failure.
@@ -101,10 +103,12 @@ fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
     // tests, a vCPU may be kept waiting while the others spin on its lock.
     command.args(["setsid", "qemu-system-x86_64"]);
     command.current_dir(job).stdin(Stdio::null());
+    let node_mib =
+        if kernel_args.contains("hugepagesz=1G") { NODE_MIB_WITH_1G_PAGES } else { NODE_MIB };
     let node = |index: usize| {
         let cpus = format!("{}-{}", index * CPUS / 2, (index + 1) * CPUS / 2 - 1);
         format!(
-            "-object memory-backend-ram,id=ram{index},size={NODE_MIB}M
+            "-object memory-backend-ram,id=ram{index},size={node_mib}M
              -numa node,memdev=ram{index},cpus={cpus}"
         )
     };
@@ -112,7 +116,7 @@ fn qemu(images: &Path, job: &Path, kernel_args: &str) -> Command {
         "-accel tcg,thread=multi -cpu max,la57=off -smp {CPUS},sockets=2 -m {}M {} {}
          -nodefaults -display none -serial stdio -no-reboot
          -drive file=swap,format=raw,if=virtio,cache=unsafe",
-        2 * NODE_MIB,
+        2 * node_mib,
         node(0),
         node(1)
     );

@@ -31,6 +31,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
             findings.push(ok(format!("it runs {count} domains, at {socket}")).of("libvirtd"));
             let check = |it: &Found| domain(it, is_proxied).of_domain(&it.name);
             findings.extend(found.iter().map(check));
+            findings.extend(found.iter().filter_map(|it| unused_log(libvirt, it)));
             findings.extend(ownerless_state(libvirt).map(|outcome| outcome.of("guest state")));
             findings.extend(free_pages(&found).map(|it| it.of("free pages")));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
@@ -56,6 +57,13 @@ fn engine(libvirt: &Libvirt, confinement: Confinement) -> Outcome {
         Err(cause) if libvirt.inject => failed(cause),
         Err(cause) => warning(format!("{cause}, so only libvirt's own migration is used")),
     }
+}
+
+/// A domain that needs QEMU's dirty log has the cause in its own finding.
+fn unused_log(libvirt: &Libvirt, found: &Found) -> Option<Finding> {
+    let cause = libvirt.why_log_is_unused(&found.name, &found.settings)?;
+    let harm = "page tables would track its writes, so its postcopy may be long";
+    Some(warning(format!("{harm}: {cause}")).of_domain(&found.name))
 }
 
 /// Advice, and no warning: these domains move as safely as the others.

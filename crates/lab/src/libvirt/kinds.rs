@@ -1,6 +1,7 @@
 //! `decant-lab libvirt kinds`: each kind of domain moves there in precopy and back in postcopy.
 //! Those of big VMs then move once more, and [all their RAM is compared](self::comparison).
 
+mod bare;
 pub mod comparison;
 
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -11,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::{MigrationEngine, MigrationId, Milestone, Phase, Postcopy};
 use serde::{Deserialize, Serialize};
 
+use self::bare::Bare;
 use self::comparison::{Compared, move_and_compare};
 use super::domain::{Devices, Domain, Kind};
 use super::guest::Guest;
@@ -93,7 +95,7 @@ fn run_nested(command: &[String], kind: Kind) -> Outcome {
         let command = Vec::from_iter(command.iter().map(decant_nested::quoted)).join(" ");
         // Status 1 comes with a report.
         let script = format!("{PREPARE_NESTED}; {command} --only {name} --json; [ $? -le 1 ]");
-        let output = decant_nested::run("", &script)?;
+        let output = decant_nested::run(bare::kernel_args(kind), &script)?;
         output.lines().filter(|it| it.contains(": paused ")).for_each(|it| progress(it.trim()));
         let report = &output[output.find("\n{").with_context(|| output.clone())?..];
         let mut report: serde_json::Value = serde_json::from_str(report)?;
@@ -108,8 +110,19 @@ fn run_nested(command: &[String], kind: Kind) -> Outcome {
 fn run_here(kinds: &[Kind], options: Options) -> Result<Vec<Outcome>> {
     let domains = (0..).zip(kinds).map(|(number, &kind)| Domain::typical(number, kind));
     let domains = Vec::from_iter(domains);
-    let rig = Rig::start_for(2, GBIT, &domains, options)?;
+    let mut rig = Rig::start_for(2, GBIT, &domains, options)?;
     let mut all = Vec::new();
+    // Each has a nested machine to itself.
+    if let [domain] = &domains[..]
+        && domain.kind.is_bare()
+    {
+        // An emulated agent takes minutes to read a GiB, if the machine is busy.
+        rig.patience *= 3.0;
+        let mut outcome = Outcome { name: domain.kind.name(), ..Outcome::default() };
+        let ended = Bare { rig: &rig, domain, outcome: &mut outcome }.move_and_check();
+        outcome.errors.extend(ended.err().map(|error| format!("{error:#}")));
+        return Ok(vec![outcome]);
+    }
     for (index, few) in domains.chunks(AT_ONCE).enumerate() {
         progress(format_args!(
             "starting {}",

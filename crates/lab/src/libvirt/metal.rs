@@ -44,11 +44,34 @@ impl MetalDomain<'_> {
         image: &str,
         devices: &str,
     ) -> Result<Mailbox> {
+        self.define_and_start(rig, host, (memory_mib, ""), image, devices)
+    }
+
+    /// Like [`Self::start_image`], with its RAM on hugetlbfs.
+    pub fn start_on_huge_pages(
+        self,
+        rig: &Rig,
+        host: &str,
+        memory_mib: u64,
+        image: &str,
+    ) -> Result<Mailbox> {
+        let backing = "<memoryBacking><hugepages/></memoryBacking>";
+        self.define_and_start(rig, host, (memory_mib, backing), image, "")
+    }
+
+    fn define_and_start(
+        self,
+        rig: &Rig,
+        host: &str,
+        memory: (u64, &str),
+        image: &str,
+        devices: &str,
+    ) -> Result<Mailbox> {
         ensure!(Path::new("/dev/kvm").exists(), "this machine has no KVM, which the domain needs");
         let [kernel, definition] = ["elf", "xml"]
             .map(|it| Libvirtd::shared_directory().join(self.name).with_extension(it));
         fs::copy(rig.images.join(image), &kernel)?;
-        fs::write(&definition, self.xml(&kernel, memory_mib, devices))?;
+        fs::write(&definition, self.xml(&kernel, memory, devices))?;
         rig.virsh(host, &format!("define {}", definition.display()))?;
         rig.virsh(host, &format!("start {}", self.name))?;
         self.mailbox(rig, host)
@@ -64,12 +87,13 @@ impl MetalDomain<'_> {
     }
 
     /// The same machine as an agent launches, as far as libvirt can describe it.
-    fn xml(self, kernel: &Path, memory_mib: u64, devices: &str) -> String {
+    fn xml(self, kernel: &Path, (memory_mib, backing): (u64, &str), devices: &str) -> String {
         let Self { name, vcpus } = self;
         format!(
             "<domain type='kvm'>
                <name>{name}</name>
                <memory unit='MiB'>{memory_mib}</memory>
+               {backing}
                <vcpu>{vcpus}</vcpu>
                <os><type arch='x86_64' machine='pc-q35-10.0'>hvm</type><kernel>{}</kernel></os>
                <features><acpi/><apic/><smm state='off'/></features>

@@ -33,6 +33,8 @@ pub struct Rig {
     pub images: PathBuf,
     /// It has one if its hosts have the packages for that.
     storage: Option<StorageServer>,
+    /// How long [`Self::retry`] waits.
+    pub(super) patience: Seconds,
 }
 
 impl Rig {
@@ -148,7 +150,7 @@ impl Rig {
         let start =
             || StorageServer::start(&testbed, ("storage", StorageServer::ADDRESSES[0]), None);
         let storage = has_storage.then(start).transpose()?;
-        let rig = Self { testbed, images, storage };
+        let rig = Self { testbed, images, storage, patience: PATIENCE };
         for host in &rig.testbed.hosts {
             host.enter(|| Ok(fs::write("/etc/hosts", &names)?))?;
             rig.await_libvirtd(&host.name)?;
@@ -308,7 +310,7 @@ impl Rig {
 
     /// Repeats `attempt` until it succeeds. Its last error says why it never did.
     pub fn retry<T>(&self, what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        let deadline = clock::now() + PATIENCE;
+        let deadline = clock::now() + self.patience;
         loop {
             if let Some(mishap) = self.testbed.log.read().mishaps.first() {
                 bail!(mishap.clone());

@@ -145,7 +145,8 @@ impl Libvirtd {
         fs::create_dir_all(Self::MEMORY_BACKING)?;
         mount("ram", Self::MEMORY_BACKING, "tmpfs", MountFlags::empty(), c"huge=always,mode=0755")?;
         fs::create_dir(HUGETLBFS)?;
-        Ok(mount("hugetlbfs", HUGETLBFS, "hugetlbfs", MountFlags::empty(), c"pagesize=2M")?)
+        // It has the kernel's default size of page.
+        Ok(mount("hugetlbfs", HUGETLBFS, "hugetlbfs", MountFlags::empty(), c"")?)
     }
 
     /// Starts the daemons that do not run. The calling thread must be on the host.

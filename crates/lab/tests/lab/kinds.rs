@@ -78,7 +78,7 @@ fn a_host_of_virt_installs_domains_is_drained_by_the_engine() {
 }
 
 /// `decant-lab libvirt kinds --only TEXT`, by that program.
-fn report_of(mut lab: Command, only: &str) -> serde_json::Value {
+pub fn report_of(mut lab: Command, only: &str) -> serde_json::Value {
     let output = lab.args(["libvirt", "kinds", "--json", "--only", only]).output().unwrap();
     println!("{}", text(&output));
     serde_json::from_slice(&output.stdout).unwrap()

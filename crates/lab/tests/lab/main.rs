@@ -27,6 +27,7 @@ mod paging;
 mod promises;
 mod proxy;
 mod qemu;
+mod qemu_log;
 mod resources;
 mod rewind;
 mod rollout;

@@ -289,7 +289,7 @@ pub const VALUES: &[(&str, &str, &str)] = &[
     ("", "type!", "kvm qemu"),
     ("memoryBacking/source", "type", "anonymous memfd file"),
     ("memoryBacking/allocation", "mode", "ondemand immediate"),
-    ("memoryBacking/hugepages/page", "size", "2048 2 ~*"),
+    ("memoryBacking/hugepages/page", "size", "2048 2 1048576 1 ~*"),
     ("numatune/memory", "mode", "strict preferred interleave restrictive"),
     ("numatune/memnode", "mode", "strict preferred interleave restrictive"),
     ("os/type", "arch", "x86_64"),

@@ -19,7 +19,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, io};
 
-use decant_libvirt::{Connection, Domain, DomainXml, Error};
+use decant_api::{DomainSettings, MigrationEngine};
+use decant_libvirt::{Connection, Domain, DomainXml, Error, XmlView};
 use decant_memory::{Doubt, HUGE_PAGE_BYTES, PAGE_BYTES, Ram, WriteLog};
 use decant_sabotage::Sabotage;
 use decant_vmm::{Process, Region};
@@ -32,6 +33,7 @@ pub use self::rehearsal::rehearse;
 use self::session::{Command, Session};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::nesting;
+use crate::{Libvirt, find_qemu};
 
 /// Which domains the engine tracks by QEMU's dirty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -58,6 +60,12 @@ enum Need {
     Safety(&'static str),
 }
 
+impl Need {
+    fn wants_log(self, setting: LogUse) -> bool {
+        setting == LogUse::Always || setting == LogUse::Auto && self != Self::Nothing
+    }
+}
+
 /// How a domain's writes are to be found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tracking {
@@ -79,7 +87,7 @@ fn choose(
         (Need::Safety(why), _) => {
             check().map(|()| Tracking::Log(Some(why))).map_err(|cause| refusal(why, &cause))
         }
-        (Need::Speed, LogUse::Auto) | (_, LogUse::Always) => {
+        _ if need.wants_log(setting) => {
             Ok(check().map_or(Tracking::PageTables, |()| Tracking::Log(None)))
         }
         _ => Ok(Tracking::PageTables),
@@ -88,6 +96,30 @@ fn choose(
 
 fn refusal(why: &str, cause: &str) -> String {
     format!("{why}, so decant's engine needs QEMU's dirty log, but {cause}")
+}
+
+/// The first and the third guard.
+fn check(qemu: &Process, xml: &DomainXml<'_>, confinement: Confinement) -> Result<(), String> {
+    find_doubt(qemu).map_or(Ok(()), Err)?;
+    rehearse(&format!("/proc/{}/exe", qemu.pid()), xml.uses_kvm(), confinement.libraries())
+}
+
+impl Libvirt {
+    /// Why page tables would track a domain that the engine moves, and that would do better with the log.
+    pub fn why_log_is_unused(&self, name: &str, settings: &DomainSettings) -> Option<String> {
+        let uuid = settings
+            .uuid
+            .parse()
+            .ok()
+            .filter(|_| settings.engine == Some(MigrationEngine::Decant))?;
+        let domain = &Domain { name: name.into(), uuid };
+        let (mut connection, qemu) = (self.connect().ok()?, find_qemu(domain).ok()??);
+        let xml = connection.xml(domain, XmlView::Live).ok()?;
+        let xml = DomainXml::parse(&xml).ok()?;
+        let need = if xml.has_only_huge_pages() { Need::Speed } else { Need::Nothing };
+        let confinement = Confinement::of_host(&mut connection).ok()?;
+        need.wants_log(self.qemu_log).then(|| check(&qemu, &xml, confinement).err())?
+    }
 }
 
 impl Tracking {
@@ -110,11 +142,8 @@ impl Tracking {
             None if page_bytes > PAGE_BYTES => Need::Speed,
             None => Need::Nothing,
         };
-        let libraries = Confinement::of_host(connection)?.libraries();
-        Ok(choose(need, setting, || {
-            find_doubt(qemu).map_or(Ok(()), Err)?;
-            rehearse(&format!("/proc/{}/exe", qemu.pid()), xml.uses_kvm(), libraries)
-        }))
+        let confinement = Confinement::of_host(connection)?;
+        Ok(choose(need, setting, || check(qemu, xml, confinement)))
     }
 
     /// Loads the library, by way of the directory `libraries`, if it is to be used. The error says why the engine must not carry the domain.

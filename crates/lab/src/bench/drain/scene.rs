@@ -49,6 +49,12 @@ pub struct Scene {
     /// How many hosts receive. They share one set of cores, if the machine has too few
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     destinations: u8,
+    /// Put the guests' RAM on hugetlbfs. Allow the pages first, by `sysctl vm.nr_overcommit_hugepages`
+    #[arg(long)]
+    pub(super) huge_pages: bool,
+    /// The agents' `qemu_log`, which says which domains QEMU's own dirty log tracks
+    #[arg(long, value_parser = ["auto", "always", "never"])]
+    pub(super) qemu_log: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, clap::ValueEnum)]

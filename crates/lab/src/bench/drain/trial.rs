@@ -55,13 +55,15 @@ struct Reading {
 
 /// Call it once, in a sandbox.
 pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
-    // The last release knows these settings too.
-    let engine_only =
-        |table: &mut toml::Table| table.retain(|key, _| ["inject", "directories"].contains(&key));
+    let engine_only = |table: &mut toml::Table| {
+        // The last release knows these settings too.
+        table.retain(|key, _| ["inject", "directories"].contains(&key));
+        table.extend(trial.scene.qemu_log.clone().map(|word| ("qemu_log".into(), word.into())));
+    };
     let rig = Arc::new(Rig::start_fleet(trial.scene.fleet(trial.seed)?, options, engine_only)?);
     let (fleet, qemus) = (&rig.testbed.fleet, Qemus::watch(rig.clone())?);
     let listeners = side_by_side(rig.hosts(), |host| Printed::on(&rig, host))?;
-    let mailboxes = boot(&rig, trial.virsh)?;
+    let mailboxes = boot(&rig, trial)?;
     let reserve = Reserve::of(fleet.vms.iter().map(|vm| vm.guest.memory_mib << 20).sum(), 0)?;
     let tenants = Tenants::start(&rig.testbed)?;
     clock::sleep(fleet.warmup_s);
@@ -108,13 +110,19 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
 }
 
 /// Starts the domains with `virsh`, and only then the agents, if there are to be any.
-fn boot(rig: &Rig, virsh: Option<Tuning>) -> Result<Vec<Mailbox>> {
+fn boot(rig: &Rig, trial: &Trial) -> Result<Vec<Mailbox>> {
+    let virsh = trial.virsh;
+    let start = if trial.scene.huge_pages {
+        MetalDomain::start_on_huge_pages
+    } else {
+        MetalDomain::start_image
+    };
     virsh.iter().try_for_each(|tuning| tuning.prepare_hosts(rig))?;
     // The first move would otherwise wait while its destination's libvirtd probes QEMU, once ever.
     side_by_side(rig.hosts(), |host| rig.virsh(host, "domcapabilities"))?;
     let vms = &rig.testbed.fleet.vms;
     let mailboxes = side_by_side(vms, |vm| {
-        let mailbox = domain(vm).start_image(rig, SOURCE, vm.guest.memory_mib, replay::IMAGE)?;
+        let mailbox = start(domain(vm), rig, SOURCE, vm.guest.memory_mib, replay::IMAGE)?;
         let dump = corpus::open(DIRECTORY.as_ref(), &vm.guest.contents)?;
         mailbox.replay(&vm.guest, dump.as_ref()).map(|()| mailbox)
     })?;

@@ -131,12 +131,19 @@ pub enum Kind {
     Virtiofs,
     /// The same by a virtiofsd that the operator runs
     VirtiofsSocket,
+    /// RAM in a page of 1 GiB
+    #[value(name = "1g")]
+    Gigantic,
+    /// Its guest runs a guest of its own
+    Nested,
 }
 
 impl Kind {
     /// Every kind that this machine's own kernel can run.
     pub fn available() -> Vec<Self> {
         let mut kinds = Self::available_with_nesting();
+        // Only `libvirt kinds` moves them.
+        kinds.retain(|kind| !kind.is_bare());
         if kinds.iter().any(|kind| kind.needs_nested_machine()) {
             progress("NOT TESTED: vhost-net, which this machine lacks; `libvirt kinds` has it");
         }
@@ -167,10 +174,16 @@ impl Kind {
         matches!(self, Self::VhostNet | Self::VhostQueues)
     }
 
+    /// Whether its guest has no operating system.
+    pub fn is_bare(self) -> bool {
+        matches!(self, Self::Gigantic | Self::Nested)
+    }
+
     /// Whether it needs what this machine's kernel lacks, and Debian's has.
     pub fn needs_nested_machine(self) -> bool {
-        self.has_vhost_net()
-            && ["/dev/vhost-net", "/dev/kvm"].iter().any(|it| !Path::new(it).exists())
+        self.is_bare() && !decant_nested::is_inside()
+            || self.has_vhost_net()
+                && ["/dev/vhost-net", "/dev/kvm"].iter().any(|it| !Path::new(it).exists())
     }
 
     /// How many queues of its card each carry a stream that waits in its RAM.
@@ -200,7 +213,7 @@ impl Kind {
 
     /// Whether the engine must finish its move in precopy.
     pub fn has_no_postcopy(self) -> bool {
-        Devices::server_of(self).is_some()
+        Devices::server_of(self).is_some() || self == Self::Gigantic
     }
 
     /// Whether `libvirt kinds` also moves it paused, and compares all its RAM.
