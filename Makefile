@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-disks bench-drain bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-disks bench-drain bench-full bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -65,6 +65,11 @@ bench-drain: build installed-packages trixie
 # A domain with a local disk, drained by decant and by virsh. Needs 48 GiB. For options, such as BENCH='--only random', see docs/bench.md.
 bench-disks: build installed-packages trixie
 	$(SUDO) target/release/decant-lab bench disks $(BENCH)
+
+# A guest of 256 GiB, most of it phantom pages. Needs 50 GiB. For options, such as BENCH='--gib 1024', see docs/bench.md.
+bench-full: build
+	cargo build --workspace --locked --bins
+	$(SUDO) target/release/decant-lab bench full $(BENCH)
 
 # QEMU's stream beside virsh, on a busy guest. Needs KVM. For other movers: make bench-stream BENCH='stream virsh-tls-1'
 bench-stream: build test-packages test-guests

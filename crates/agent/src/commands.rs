@@ -46,8 +46,10 @@ use crate::sampler::Sampler;
 use crate::steps::Steps;
 use crate::strangers::{self, Doubt, Strangers};
 
-/// How long a request waits for space on the tmpfs that is being freed.
+/// How long a request waits for space on the tmpfs that is being freed. On a large host it is longer, up
+/// to a limit that is within its caller's.
 const FREEING_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_FREEING_TIMEOUT: Duration = Duration::from_secs(100);
 
 pub struct Agent {
     pub config: Config,
@@ -451,7 +453,8 @@ impl Agent {
         &self,
         decide: impl Fn(&Inventory, u64) -> Result<T, RequestError>,
     ) -> Result<(MutexGuard<'_, HostState>, T), Problem> {
-        let deadline = Instant::now() + FREEING_TIMEOUT;
+        let timeout = FREEING_TIMEOUT + decant_vmm::Process::time_to_free(self.config.capacity_mib);
+        let deadline = Instant::now() + timeout.min(MAX_FREEING_TIMEOUT);
         loop {
             let host = self.fresh_host();
             let may_wait = host.is_freeing() && Instant::now() < deadline;

@@ -18,7 +18,7 @@ use crate::storage::images::activation;
 use crate::{Libvirt, definition, leases};
 use decant_vmm::{Attachment, Error, Process, RamLayout, Region};
 
-/// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end.
+/// How long libvirt is given to notice that a QEMU has ended, and a QEMU to end, but for freeing its RAM.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One host's QEMU for a moving domain.
@@ -28,6 +28,8 @@ pub struct DomainCopy {
     pub autostart: bool,
     /// `None` if it had ended before this agent started.
     process: Option<Process>,
+    /// [`CLEANUP_TIMEOUT`], and the time to free that process's memory.
+    exit_timeout: Duration,
     /// Without a process, `/dev/null`, so that every use fails.
     userfaultfd: OwnedFd,
     regions: Vec<Region>,
@@ -73,6 +75,8 @@ impl DomainCopy {
             libvirt: libvirt.clone(),
             domain: Domain { name: record.name.clone(), uuid },
             autostart: record.autostart,
+            exit_timeout: CLEANUP_TIMEOUT
+                + process.as_ref().map_or(Duration::ZERO, Process::time_to_exit),
             process,
             userfaultfd,
             regions: record.regions.clone(),
@@ -184,7 +188,7 @@ impl DomainCopy {
     pub fn kill(&self) {
         if let Some(process) = &self.process {
             process.kill();
-            process.exits_within(CLEANUP_TIMEOUT);
+            process.exits_within(self.exit_timeout);
         }
     }
 
@@ -264,7 +268,7 @@ impl DomainCopy {
     /// Once QEMU has ended: waits for libvirt to clean up, since it would refuse the next attempt until
     /// then, and undoes what that does to the [disks](crate::storage::files::owners).
     pub fn await_cleanup(&self) -> Result<(), Error> {
-        let deadline = Instant::now() + CLEANUP_TIMEOUT;
+        let deadline = Instant::now() + self.exit_timeout;
         self.ask("be ended", |connection, domain| {
             while connection.is_active(domain)? && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(10));

@@ -117,8 +117,8 @@ pub fn kill_copy(
     let owners = DiskOwner::of_all(connection, &DomainXml::parse(&xml)?).unwrap_or_default();
     tpm_placeholder::prepare(connection, domain, owners)
         .map_err(|why| Error::Monitor(why.to_string()))?;
+    let deadline = Instant::now() + CLEANUP_TIMEOUT + qemu.time_to_exit();
     qemu.kill();
-    let deadline = Instant::now() + CLEANUP_TIMEOUT;
     while connection.is_active(domain)? && Instant::now() < deadline {
         std::thread::sleep(Duration::from_millis(1));
     }

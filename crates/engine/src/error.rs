@@ -91,6 +91,19 @@ pub enum Error {
         /// The part of that downtime which does not depend on the guest's writes.
         fixed: Duration,
     },
+    /// Postcopy is forbidden, and the last scan of the guest's memory would outlast the downtime limit.
+    #[error(
+        "precopy does not converge: the guest's size and the path alone make the downtime at least {:?}, \
+         and its limit is {limit:?}; allow postcopy, or a downtime of {:?} or more",
+        rounded_up(*.least),
+        rounded_up(3 * *.least)
+    )]
+    TooBig {
+        /// A lower bound on the downtime.
+        least: Duration,
+        /// The limit.
+        limit: Duration,
+    },
     /// QEMU's own stream has sent the guest this many times over.
     #[error(
         "libvirt's migration does not converge: it has sent the guest {0} times over; allow a longer downtime or more throttling"
@@ -145,6 +158,7 @@ impl From<Error> for Cause {
             Error::Refused(refusal) => Self::Refused(refusal),
             Error::Connection(error) => Self::Connection(error.to_string()),
             Error::NotConverging { .. }
+            | Error::TooBig { .. }
             | Error::Straggling(_)
             | Error::LinkBusy(_)
             | Error::EndlessStream(_) => Self::NotConverging(error.to_string()),

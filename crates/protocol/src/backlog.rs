@@ -103,6 +103,8 @@ pub struct Backlog {
     holes: PageSet,
     /// How many ranges the last dirty scan has yet to cover.
     unscanned_ranges: usize,
+    /// Until it has covered all: the ranges that it has, as far as their pages are not yet queued.
+    scanned: VecDeque<Span>,
     queued: VecDeque<Batch>,
     /// Batches that were lost in flight. They go again before any that is queued.
     retransmissions: VecDeque<Batch>,
@@ -124,6 +126,7 @@ impl Backlog {
             pending: PageSet::of(all.end, [all]),
             holes,
             unscanned_ranges: 0,
+            scanned: VecDeque::new(),
             queued: VecDeque::new(),
             retransmissions: VecDeque::new(),
             fetched: Vec::new(),
@@ -134,9 +137,8 @@ impl Backlog {
         }
     }
 
-    /// A backlog of every page of a paused guest that is not final on the destination. A session
-    /// that opens after the pause starts so, since it cannot know which earlier clean lists
-    /// arrived.
+    /// A backlog of every page of a paused guest that is not final on the destination. A source whose
+    /// agent has restarted starts so, since it cannot know which pages are clean.
     pub fn missing(finals: &PageSet, holes: PageSet) -> Self {
         let all = finals.bounds();
         let pending = PageSet::of(all.end, finals.gaps(all));
@@ -190,6 +192,11 @@ impl Backlog {
         !(self.in_flight.is_empty() && self.retransmissions.is_empty())
     }
 
+    /// How many ranges of the last scan have not been [finalized](Self::finalize_range).
+    pub fn unscanned_ranges(&self) -> usize {
+        self.unscanned_ranges
+    }
+
     /// Whether the last scan has covered every page.
     pub fn is_last_scan_done(&self) -> bool {
         self.round == Round::FINAL && self.unscanned_ranges == 0
@@ -228,6 +235,10 @@ impl Backlog {
             self.unscanned_ranges, 0,
             "a clean list would take a page that was cut for a clean one"
         );
+        self.queue(span)
+    }
+
+    fn queue(&mut self, span: Span) -> u32 {
         let mut runs = Vec::new();
         for pending in self.pending.runs(span) {
             runs.extend(self.holes.gaps(pending).map(|span| Run { span, fill: Fill::Data }));
@@ -255,7 +266,9 @@ impl Backlog {
     pub fn cut_from(&mut self, cursor: &mut Page) {
         let all = self.pending.bounds();
         let mut room = self.batch_limit;
+        // To search an empty set takes a millisecond for each 256 GiB.
         while room > 0
+            && !self.pending.is_empty()
             && self.queued.len() < 2
             && let Some(first) =
                 self.pending.first(Span::new(*cursor, all.end)).or_else(|| self.pending.first(all))
@@ -263,6 +276,21 @@ impl Backlog {
             let piece = Span::new(first, first.saturating_add(room)).within(all);
             room -= self.cut(piece);
             *cursor = piece.end;
+        }
+    }
+
+    /// While the last scan goes on, queues about one batch of pending pages from the ranges that it has
+    /// covered. Call it only while the queue is empty, so that no page joins a clean list.
+    pub fn cut_scanned(&mut self) {
+        let mut room = self.batch_limit;
+        while room > 0
+            && let Some(range) = self.scanned.pop_front()
+        {
+            if let Some(first) = self.pending.first(range) {
+                let piece = Span::new(first, first.saturating_add(room)).within(range);
+                room -= self.queue(piece);
+                self.scanned.push_front(Span::new(piece.end, range.end));
+            }
         }
     }
 
@@ -373,6 +401,10 @@ impl Backlog {
             );
         }
         self.queued.extend((!clean_list.runs.is_empty()).then_some(clean_list));
+        match self.unscanned_ranges {
+            0 => self.scanned.clear(),
+            _ => self.scanned.push_back(range),
+        }
     }
 
     /// Records pages that were sent in answer to a page fault. They go to the back of the queue: if
@@ -507,6 +539,20 @@ mod tests {
         let clean_list = finalize_range(&mut backlog, ALL, &[Span::page(199)]);
         assert_eq!(kept(&clean_list), [Span::new(0, 64), Span::new(128, 199)]);
         assert_eq!(backlog.pending().len(), 65);
+    }
+
+    #[test]
+    fn pages_go_during_the_last_scan_but_only_from_ranges_that_it_has_covered() {
+        let mut backlog = Backlog::new(PageSet::empty(2 * MAX_PAGES));
+        let [first, second] = backlog.pause()[..] else { panic!("it has two ranges") };
+        backlog.cut_scanned();
+        assert_eq!(backlog.peek(), None);
+        backlog.finalize_range(first, &[]);
+        let mut next = || (backlog.cut_scanned(), backlog.take()).1;
+        let sent = std::iter::from_fn(&mut next).flat_map(|batch| kept(&batch));
+        assert!(sent.flat_map(Span::pages).eq(first.pages()));
+        backlog.finalize_range(second, &[]);
+        assert_eq!((backlog.peek(), backlog.pending().len()), (None, MAX_PAGES), "none is clean");
     }
 
     #[test]

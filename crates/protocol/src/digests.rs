@@ -16,6 +16,12 @@ use crate::{CHUNK_PAGES, Page, Round, Span};
 /// The digest of a page of zeros, under any key.
 pub const ZEROS: Digest = [0; _];
 
+/// A digest but for its last byte, so that a chunk's record is 8 KiB, which the allocator does not round up.
+/// Two different pages share that with a chance of at most 2^-115.
+type Kept = [u8; 15];
+
+const _: () = assert!(size_of::<Latest>() == 16);
+
 /// The copy of a page that the destination ends up with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Latest {
@@ -23,8 +29,14 @@ enum Latest {
     Due(Round),
     /// That round's first read is under way.
     Reading(Round),
-    Known(Digest),
+    Known(Kept),
     Unknown,
+}
+
+impl Latest {
+    fn known([kept @ .., _]: Digest) -> Self {
+        Self::Known(kept)
+    }
 }
 
 /// The digests of one 2 MiB chunk. Each page that a method takes lies in that chunk.
@@ -34,7 +46,7 @@ pub struct ChunkDigests(Box<[Latest]>);
 impl ChunkDigests {
     /// For a chunk at its first scan. No page of it has been read, so the destination has at most zeros.
     pub fn new(chunk: Span) -> Self {
-        Self(vec![Latest::Known(ZEROS); chunk.len() as usize].into())
+        Self(vec![Latest::known(ZEROS); chunk.len() as usize].into())
     }
 
     /// Records that a scan in `round` has found these pages dirty.
@@ -57,13 +69,13 @@ impl ChunkDigests {
     /// Call this after that read, with the digest of the very bytes that are sent.
     pub fn end_read(&mut self, page: Page, round: Round, digest: Digest) {
         if self.0[place(page)] == Latest::Reading(round) {
-            self.0[place(page)] = Latest::Known(digest);
+            self.0[place(page)] = Latest::known(digest);
         }
     }
 
     /// Whether a page that has the `live` digest is clean.
     pub fn is_clean(&self, page: Page, live: Digest) -> bool {
-        self.0[place(page)] == Latest::Known(live)
+        self.0[place(page)] == Latest::known(live)
     }
 
     /// Whether the page has been queued, and is yet to be read.

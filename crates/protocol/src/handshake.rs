@@ -80,6 +80,7 @@ impl Format {
                     message::KEPT_STREAMS,
                     message::REMNANTS,
                     message::PAGE_SAMPLE,
+                    message::LATE_CLEAN_LISTS,
                     WIDELZ_CLASSES,
                     crate::blocks::FEATURE,
                 ])

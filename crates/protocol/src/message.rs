@@ -34,6 +34,9 @@ pub const GIVE_BACK: &str = "give-back";
 /// The feature that lets a bulk stream [outlive its move](ToDestination::Release), and join another.
 pub const KEPT_STREAMS: &str = "kept-streams";
 
+/// The feature by which a destination takes clean lists in any session, even after its agent has restarted.
+pub const LATE_CLEAN_LISTS: &str = "late-clean-lists";
+
 /// The feature by which a destination tells what it [holds](ToSource::Holds) from a failed attempt.
 pub const REMNANTS: &str = "remnants";
 

@@ -1,6 +1,6 @@
 //! A bitmap of a guest's pages.
 
-use crate::{Page, Span};
+use crate::{CHUNK_PAGES, Page, Span};
 
 /// A subset of one guest's pages.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +62,21 @@ impl PageSet {
         Self::masks(span).map(|(word, mask)| (self.words[word] & mask).count_ones()).sum()
     }
 
+    /// For each chunk, how many of its pages in the set are outside `other`, and how many inside.
+    pub fn count_by_chunk(&self, other: &Self) -> Vec<(u32, u32)> {
+        const CHUNK_WORDS: usize = (CHUNK_PAGES / PageSet::WORD_PAGES) as usize;
+        assert_eq!(self.pages, other.pages);
+        if self.is_empty() {
+            return vec![(0, 0); self.words.len().div_ceil(CHUNK_WORDS)];
+        }
+        let count = |(own, other): (&[u64], &[u64])| {
+            let all: u32 = own.iter().map(|word| word.count_ones()).sum();
+            let inside = own.iter().zip(other).map(|(own, other)| (own & other).count_ones()).sum();
+            (all - inside, inside)
+        };
+        self.words.chunks(CHUNK_WORDS).zip(other.words.chunks(CHUNK_WORDS)).map(count).collect()
+    }
+
     /// Adds pages.
     pub fn insert(&mut self, span: Span) {
         assert!(span.end <= self.pages, "{span:?} is outside the guest");
@@ -77,25 +92,6 @@ impl PageSet {
             self.len -= (mask & self.words[word]).count_ones();
             self.words[word] &= !mask;
         }
-    }
-
-    /// Keeps only the pages that are also in `other`.
-    pub fn intersect(&mut self, other: &Self) {
-        self.combine(other, |own, other| own & other);
-    }
-
-    /// Removes the pages that are in `other`.
-    pub fn subtract(&mut self, other: &Self) {
-        self.combine(other, |own, other| own & !other);
-    }
-
-    fn combine(&mut self, other: &Self, combine: impl Fn(u64, u64) -> u64) {
-        assert_eq!(self.pages, other.pages);
-        self.words
-            .iter_mut()
-            .zip(&other.words)
-            .for_each(|(own, &other)| *own = combine(*own, other));
-        self.len = self.words.iter().map(|word| word.count_ones()).sum();
     }
 
     /// The ranges of `span` that are in the set, in order.
@@ -169,6 +165,14 @@ mod tests {
             prop_assert_eq!(set.runs(view).flat_map(Span::pages).collect::<Vec<_>>(), inside);
             prop_assert_eq!(set.gaps(view).flat_map(Span::pages).collect::<Vec<_>>(), outside);
         }
+    }
+
+    #[test]
+    fn counts_each_chunks_pages_outside_and_inside_another_set() {
+        let [set, other] =
+            [Span::new(500, 1030), Span::new(0, 600)].map(|span| PageSet::of(1030, [span]));
+        assert_eq!(set.count_by_chunk(&other), [(0, 12), (424, 88), (6, 0)]);
+        assert_eq!(PageSet::empty(1030).count_by_chunk(&other), [(0, 0); 3]);
     }
 
     #[test]

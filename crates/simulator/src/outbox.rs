@@ -10,6 +10,8 @@ pub struct Outbox {
     pub backlog: Backlog,
     mode: Mode,
     batch_pages: u32,
+    /// Whether its agent ran precopy, and so knows which pages are clean.
+    has_precopied: bool,
 }
 
 enum Mode {
@@ -26,12 +28,12 @@ impl Outbox {
     pub fn new(pages: u32, batch_pages: u32) -> Self {
         let mut backlog = Backlog::new(PageSet::empty(pages));
         backlog.limit_batches(batch_pages);
-        Self { backlog, mode: Mode::Queued, batch_pages }
+        Self { backlog, mode: Mode::Queued, batch_pages, has_precopied: true }
     }
 
     /// The outbox of a guest that an earlier agent paused.
     pub fn frozen(pages: u32, batch_pages: u32) -> Self {
-        let mut this = Self::new(pages, batch_pages);
+        let mut this = Self { has_precopied: false, ..Self::new(pages, batch_pages) };
         this.freeze();
         this.push_missing();
         this
@@ -76,7 +78,10 @@ impl Outbox {
         }
     }
 
-    pub fn resume_from(&mut self, finals: &PageSet) {
+    pub fn resume_from(&mut self, finals: &PageSet, takes_clean_lists: bool) {
+        if takes_clean_lists && self.has_precopied {
+            return;
+        }
         if let Mode::Frozen(unscanned, _) = &mut self.mode {
             unscanned.clear();
             self.backlog = Backlog::missing(finals, PageSet::empty(finals.bounds().end));

@@ -60,6 +60,11 @@ impl Scenario {
         Self::draw_with(rng, true)
     }
 
+    /// Whether the hosts have agreed on clean lists in later sessions, which 0.3.0 lacks.
+    pub fn has_late_clean_lists(&self) -> bool {
+        !self.pages.is_multiple_of(3)
+    }
+
     /// Unless it `has_controller`, none keeps the time, and no fault is aimed at one or at the way to it.
     pub fn draw_with(rng: &mut impl Rng, has_controller: bool) -> Self {
         let postcopy_timeouts =

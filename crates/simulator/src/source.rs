@@ -301,7 +301,9 @@ impl SourceHost {
             (Action::StartWorkers(finals), outbox) => {
                 let outbox = outbox.as_mut().expect("no session opens without an outbox");
                 outbox.backlog.retransmit(|_| true);
-                finals.iter().for_each(|finals| outbox.resume_from(finals));
+                finals.iter().for_each(|finals| {
+                    outbox.resume_from(finals, env.scenario.has_late_clean_lists())
+                });
                 agent.has_workers = true;
             }
             (Action::CloseSession, _) => agent.close_session(env),

@@ -27,6 +27,9 @@ const IDENTITY: &str = "process";
 /// unaccounted for. The line is empty, or a command that drops the child's privileges.
 const GATE: &str = r#"read -r wrapper && exec $wrapper env "$@" </dev/null"#;
 
+/// The most that the kernel is taken to need for freeing a GiB. Small pages have taken 100 to 170 ms.
+const FREEING_PER_GIB: Duration = Duration::from_millis(250);
+
 /// A process, held by a pidfd so that a reused pid cannot be mistaken for it.
 #[derive(Debug)]
 pub struct Process {
@@ -175,6 +178,17 @@ impl Process {
         self.killed.store(true, Ordering::Relaxed);
     }
 
+    /// How long the kernel may take to free `mib` of memory.
+    pub fn time_to_free(mib: u64) -> Duration {
+        FREEING_PER_GIB.saturating_mul((mib >> 10).try_into().unwrap_or(u32::MAX))
+    }
+
+    /// How long its exit may take, for all the memory that it has mapped. Ask before it is killed.
+    pub fn time_to_exit(&self) -> Duration {
+        let mapped_bytes = stat_field(Path::new(&format!("/proc/{}", self.pid)), 23);
+        Self::time_to_free(mapped_bytes.unwrap_or(0) >> 20)
+    }
+
     /// Waits until the process has exited, and collects the zombie if it is our child.
     pub fn reap(&self) {
         while !self.exits_within(Duration::from_secs(60)) {}
@@ -321,4 +335,20 @@ fn address_of(maps: &str, file: &fs::Metadata) -> Option<u64> {
     let wanted = format!(" rw-s 00000000 {major:02x}:{minor:02x} {} ", file.ino());
     let (start, _) = maps.lines().find(|line| line.contains(&wanted))?.split_once('-')?;
     u64::from_str_radix(start, 16).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_with_a_large_guest_is_given_longer_to_exit() {
+        let own = identity(process::getpid().as_raw_pid()).unwrap();
+        let (this, ram) =
+            (Process::with_identity(&own).unwrap().unwrap(), tempfile::tempfile().unwrap());
+        ram.set_len(1 << 40).unwrap();
+        let small = this.time_to_exit();
+        let _mapping = decant_memory::Mapping::new(&ram).unwrap();
+        assert!(this.time_to_exit() - small > Duration::from_secs(200));
+    }
 }

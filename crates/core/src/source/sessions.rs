@@ -23,8 +23,11 @@ const REDIAL: Duration = Duration::from_millis(100);
 /// Pages start to flow when all connections have been tried once, or after this.
 const FIRST_DIALS: Duration = Duration::from_secs(1);
 
-/// Without the destination's bitmap of final pages after this long, every page is sent.
+/// Without the destination's bitmap of final pages after this long, the workers start as if it were empty.
 const FINALS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// That timeout is as long again for so many pages: 128 GiB, whose bitmap takes a second at 40 Mbit/s.
+const FINALS_TIMEOUT_PAGES: u32 = 32 << 20;
 
 /// What the sessions need done or known, in this order.
 pub enum Output {
@@ -146,7 +149,7 @@ impl Sessions {
         self.current = Some(Session {
             pool,
             dialing_since: Some(now),
-            restart: Some((restart, now + FIRST_DIALS + FINALS_TIMEOUT)),
+            restart: Some((restart, now + FIRST_DIALS + finals_timeout(self.pages))),
             control_error: None,
         });
         self.next_id
@@ -223,6 +226,10 @@ impl Sessions {
     }
 }
 
+fn finals_timeout(pages: u32) -> Duration {
+    FINALS_TIMEOUT * (1 + pages / FINALS_TIMEOUT_PAGES)
+}
+
 impl Session {
     fn start_if_ready(&mut self, pages: u32, outputs: &mut VecDeque<Output>, now: Instant) {
         if let Some(since) = self.dialing_since {
@@ -232,7 +239,7 @@ impl Session {
             self.dialing_since = None;
             outputs.extend(self.pool.is_control_up().then_some(Output::Connected));
             if let Some((_, deadline)) = &mut self.restart {
-                *deadline = now + FINALS_TIMEOUT;
+                *deadline = now + finals_timeout(pages);
             }
         }
         let is_due = |(restart, deadline): &mut (Restart, Instant)| {
@@ -246,5 +253,26 @@ impl Session {
                 Restart::Finals(finals) => Some(finals),
             })));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_guests_bitmap_of_final_pages_is_awaited_for_longer() {
+        let seconds_until_workers_start = |gib: u32| {
+            let began = Instant::now();
+            let mut sessions = Sessions::new(1, gib << 18, began);
+            sessions.open(Duration::ZERO, Restart::AwaitFinals, began);
+            (1..100).find(|&seconds| {
+                sessions.on_tick(false, timeout::TICK, began + Duration::from_secs(seconds));
+                std::iter::from_fn(|| sessions.poll_output())
+                    .any(|output| matches!(output, Output::Act(Action::StartWorkers(_))))
+            })
+        };
+        let [small, large] = [1, 1024].map(|gib| seconds_until_workers_start(gib).unwrap());
+        assert_eq!(large, small + 8);
     }
 }

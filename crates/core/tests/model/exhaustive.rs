@@ -72,13 +72,24 @@ fn delta_handover() -> Scenario {
     Scenario { deltas: true, accesses: 2, faults: 1, ..handover() }
 }
 
+/// A source keeps its backlog through any two faults, and sends clean lists to a restarted destination.
+fn late_clean_lists() -> Scenario {
+    Scenario { late_clean_lists: true, ..handover() }
+}
+
+/// The same, with copies of earlier rounds and deltas still on their way.
+fn late_clean_lists_and_deltas() -> Scenario {
+    Scenario { late_clean_lists: true, rounds: 2, ..delta_handover() }
+}
+
 #[test]
 fn the_promises_hold_in_every_state_and_every_rare_branch_is_taken() {
     let mut unreached: BTreeSet<_> = RARE.iter().map(|&(name, _)| name).collect();
     let whole =
         [stream, mismatch, rounds, stragglers, two_pages, handover, no_postcopy, three_faults];
     let deltas = [delta_rounds, delta_stragglers, delta_handover];
-    for scenario in whole.into_iter().chain([hole, hole_beside_data]).chain(deltas) {
+    let others = [hole, hole_beside_data, late_clean_lists, late_clean_lists_and_deltas];
+    for scenario in whole.into_iter().chain(others).chain(deltas) {
         let promises = PROMISES.map(|(name, _)| name);
         let checker = search(scenario(), promises.into());
         let (states, depth) = (checker.unique_state_count(), checker.max_depth());

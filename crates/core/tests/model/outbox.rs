@@ -20,6 +20,8 @@ pub struct Outbox {
     unscanned: Vec<Span>,
     /// Where the push of missing pages goes on.
     cursor: Page,
+    /// Whether its agent ran precopy, and so knows which pages are clean.
+    pub has_precopied: bool,
 }
 
 /// What the workers or precopy do next.
@@ -39,6 +41,7 @@ impl Outbox {
             bases: Bases::default(),
             unscanned: plan(scenario),
             cursor: 0,
+            has_precopied: true,
         }
     }
 
@@ -49,6 +52,7 @@ impl Outbox {
             bases: Bases::default(),
             unscanned: Vec::new(),
             cursor: 0,
+            has_precopied: false,
         }
     }
 

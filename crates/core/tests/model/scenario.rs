@@ -17,6 +17,8 @@ pub struct Scenario {
     pub rounds: u8,
     pub postcopy: bool,
     pub deltas: bool,
+    /// Whether the hosts have agreed on clean lists in later sessions.
+    pub late_clean_lists: bool,
     /// The destination's format. The source sends markers.
     pub zero_pages: ZeroPages,
     /// How often the guest writes or faults, on both hosts together.
@@ -75,6 +77,7 @@ impl Scenario {
             rounds: 1,
             postcopy: true,
             deltas: false,
+            late_clean_lists: false,
             zero_pages: ZeroPages::Markers,
             accesses: 1,
             faults: 0,

@@ -67,6 +67,7 @@ impl Run {
             rounds: rng.random_range(1..=12),
             postcopy: rng.random_bool(0.8),
             deltas: seed >= FIRST_WITH_DELTAS,
+            late_clean_lists: seed % 2 == 1,
             zero_pages: if rng.random_bool(0.98) { ZeroPages::Markers } else { ZeroPages::Literal },
             accesses: 1000,
             faults: rng.random_range(0..12),

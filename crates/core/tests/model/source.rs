@@ -389,6 +389,7 @@ impl World {
         self.source.handle(Input::SessionOpened);
         let Source { host, agent, .. } = &mut self.source;
         let outbox = agent.runner_mut().and_then(|runner| runner.outbox.as_mut());
+        let outbox = outbox.filter(|outbox| !(scenario.late_clean_lists && outbox.has_precopied));
         if let Some(outbox) = outbox.filter(|it| it.backlog.round() == Round::FINAL) {
             let finals = match peer {
                 Peer::Loaded | Peer::Running => self.destination.finals.clone(),

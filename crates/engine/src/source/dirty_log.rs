@@ -27,7 +27,7 @@
 //! A comparison can miss a write that comes during it. A suspect stays one, so the next finds that
 //! write. But the last has no next: **protect by page, wait for the disks, and only then compare.**
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -41,14 +41,23 @@ use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
 use decant_sabotage::Sabotage;
 use decant_threads::spawn_scoped;
 use parking_lot::Mutex;
+use rustix::thread::sched_getaffinity;
 
 use super::comparer::Comparer;
 use super::disk_barrier::DiskBarrier;
+use super::policy::ScanTime;
+use crate::cpus::thread_cpu_time;
 use crate::{Error, Guest, sample, stand_in};
 
-/// A scan of all memory uses up to `WALKERS` threads, each with a multiple of `WALK_PAGES` (1 GiB).
-const WALKERS: u32 = 8;
-const WALK_PAGES: u32 = 512 * CHUNK_PAGES;
+/// A peek has a thread for each GiB, up to this many and the agent's cores.
+const MAX_WALKERS: u32 = 8;
+const WALKER_PAGES: u32 = 512 * CHUNK_PAGES;
+
+/// Such a thread takes 256 MiB at a time.
+const WALK_PAGES: u32 = 128 * CHUNK_PAGES;
+
+/// So few dirty ranges among those add little to the time of their scan.
+const MAX_CLEAN_RUNS: usize = 256;
 
 /// A peek compares one page in this many. It is prime, so as not to fall in step with the guest.
 const PROBE_STRIDE: u32 = 257;
@@ -65,6 +74,7 @@ pub struct DirtyLog {
     was_hole: OnceLock<Vec<bool>>,
     comparer: OnceLock<Comparer>,
     advice: Mutex<Advice>,
+    walkers: u32,
 }
 
 /// Which chunks to compare. Any advice is safe.
@@ -88,11 +98,23 @@ pub enum Tracked {
 pub struct Peek {
     pub dirty: Vec<Span>,
     pub suspects: Suspects,
+    /// Of the memory that is tracked by page and nearly clean, if all walkers had a core.
+    pub clean_scan: ScanTime,
+}
+
+impl Peek {
+    fn add(&mut self, Self { dirty, suspects, clean_scan }: Self) {
+        self.dirty.extend(dirty);
+        self.suspects.chunks.extend(suspects.chunks);
+        self.suspects.pages += suspects.pages;
+        self.suspects.dirty += suspects.dirty;
+        self.clean_scan.pages += clean_scan.pages;
+        self.clean_scan.time += clean_scan.time;
+    }
 }
 
 #[derive(Default)]
 pub struct Suspects {
-    /// In order.
     pub chunks: Vec<Span>,
     /// How many pages of data they have; `dirty` is about how many of those are dirty.
     pub pages: u64,
@@ -111,8 +133,21 @@ impl DirtyLog {
         }
         let is_armed = ram.all().split(CHUNK_PAGES).map(|_| false.into()).collect();
         let (was_hole, comparer, advice) = Default::default();
+        let cores = sched_getaffinity(None).map_or(1, |cpus| cpus.count());
+        let walkers = ram.all().len().div_ceil(WALKER_PAGES).min(MAX_WALKERS).min(cores);
         let vmms_log = guest.vmm.write_log();
-        Ok(Self { disks, discards, tracker, vmms_log, ram, is_armed, was_hole, comparer, advice })
+        Ok(Self {
+            disks,
+            discards,
+            tracker,
+            vmms_log,
+            ram,
+            is_armed,
+            was_hole,
+            comparer,
+            advice,
+            walkers,
+        })
     }
 
     /// Takes up the VMM's own log, if it has one and the destination can [check](super::audit) it. Call it
@@ -224,30 +259,35 @@ impl DirtyLog {
     /// Like [`Self::dirty`], for all memory and on several threads, but it only samples the suspects.
     pub fn peek(&self) -> Result<Peek, MemoryError> {
         self.tracker.refresh()?;
-        let all = self.ram.all();
-        let mut parts = all.split(all.len().div_ceil(WALKERS).next_multiple_of(WALK_PAGES));
-        let first = parts.next();
-        std::thread::scope(|scope| {
-            let others: Vec<_> = parts
-                .map(|part| (part, spawn_scoped(scope, "walker", move || self.peek_at(part))))
-                .collect();
-            let mut all = first.map_or(Ok(Peek::default()), |part| self.peek_at(part))?;
-            for (part, walker) in others {
-                let Peek { dirty, suspects } = match walker {
-                    Ok(walker) => walker.join().expect("a walker panicked")?,
-                    Err(_) => self.peek_at(part)?,
-                };
-                all.dirty.extend(dirty);
-                all.suspects.chunks.extend(suspects.chunks);
-                all.suspects.pages += suspects.pages;
-                all.suspects.dirty += suspects.dirty;
+        let (parts, next) = (Vec::from_iter(self.ram.all().split(WALK_PAGES)), AtomicUsize::new(0));
+        // A part that is armed takes far longer than one that is not, so walkers take them one by one.
+        let walk = || {
+            let mut found = Peek::default();
+            while let Some(&part) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
+                found.add(self.peek_at(part)?);
             }
+            Ok::<_, MemoryError>(found)
+        };
+        std::thread::scope(|scope| {
+            let others = (1..self.walkers).map(|_| spawn_scoped(scope, "walker", walk));
+            let (others, mut all) = (Vec::from_iter(others.flatten()), walk()?);
+            for walker in others {
+                all.add(walker.join().expect("a walker panicked")?);
+            }
+            all.clean_scan.time /= self.walkers;
             Ok(all)
         })
     }
 
     fn peek_at(&self, span: Span) -> Result<Peek, MemoryError> {
+        let began = thread_cpu_time();
         let (dirty, chunks) = self.find_dirty(span, Ram::likely_data_in)?;
+        let is_clean = dirty.len() <= MAX_CLEAN_RUNS
+            && span.split(CHUNK_PAGES).all(|chunk| self.tracked(chunk) == Tracked::ByPage);
+        let clean_scan = match is_clean {
+            true => ScanTime { pages: span.len().into(), time: thread_cpu_time() - began },
+            false => ScanTime::default(),
+        };
         let mut suspects = Suspects::default();
         for (run, ()) in runs(chunks.iter().copied(), |_| ()) {
             for data in self.ram.likely_data_in(run)? {
@@ -257,7 +297,7 @@ impl DirtyLog {
                 suspects.pages += u64::from(data.len());
             }
         }
-        Ok(Peek { dirty, suspects: Suspects { chunks, ..suspects } })
+        Ok(Peek { dirty, suspects: Suspects { chunks, ..suspects }, clean_scan })
     }
 
     /// Returns the dirty pages of `chunks`, to be queued in `round`. They count as clean from now on,

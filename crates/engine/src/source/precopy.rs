@@ -14,7 +14,7 @@ use decant_memory::Usage;
 use decant_protocol::cast::{floor, micros, narrow};
 use decant_protocol::delta::BLOCK_BYTES;
 use decant_protocol::message::ToDestination;
-use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, PageSet, Round, Span};
+use decant_protocol::{CHUNK_PAGES, PAGE_BYTES, Round, Span};
 use decant_vmm::Vmm;
 
 use super::connections::{Machine, StuckSockets};
@@ -287,6 +287,7 @@ impl Precopy<'_> {
                 }
                 if let Some(deltas) = self.deltas.filter(|_| progress.sent > FIRST_GAP) {
                     let pages = self.sampler.partly_changed_pages();
+                    deltas.budget_for_small_writes(pages);
                     deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
                 }
                 let wait = match self.policy.tracking.is_finishing() {
@@ -320,14 +321,14 @@ impl Precopy<'_> {
         }
         let (is_link_cleared, queue) = (self.flow.is_cleared(), self.flow.queue());
         let (elapsed, round) = (self.began.elapsed(), self.round);
-        let DirtySnapshot { stale, suspects, unsent_holes, unsent, queued, totals } =
+        let DirtySnapshot { stale, suspects, clean_scan, unsent_holes, unsent, queued, totals } =
             self.outbox.peek_dirty()?;
         let Totals { sent, delivered, first, resent } = totals;
         // Later rounds keep the shortest scan time. The first keeps the latest, since it grows as
         // chunks are armed.
         let scan = self.began.elapsed() - elapsed;
         self.scan = if round == Round::FIRST { scan } else { self.scan.min(scan) };
-        let missing = u64::from(stale.len()) + suspects.dirty + queued;
+        let missing = stale.iter().copied().map(u64::from).sum::<u64>() + suspects.dirty + queued;
         let mut chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty = chunks.iter().map(|it| u64::from(it.dirty)).sum::<u64>() + suspects.dirty;
@@ -363,6 +364,7 @@ impl Precopy<'_> {
             round: round.0,
             writes: self.sampler.writes(),
             scan: self.scan,
+            clean_scan,
             comparison: comparing / narrow::<u32, _>(workers),
             rtt: self.flow.min_rtt(),
             path_rate: self
@@ -410,6 +412,7 @@ impl Precopy<'_> {
                 let error = if straggling { Error::Straggling } else { Error::LinkBusy };
                 return Err(error(round.0));
             }
+            Decision::TooBig(least) => return Err(Error::TooBig { least, limit: goal }),
             Decision::GiveUp { downtime, fixed } => {
                 return Err(Error::NotConverging { rounds: round.0, downtime, fixed });
             }
@@ -520,8 +523,8 @@ impl Precopy<'_> {
         self.began += rested;
     }
 
-    fn estimate(&self, chunk: Span, stale: &PageSet) -> ChunkEstimate {
-        let pages = stale.count(chunk);
+    fn estimate(&self, chunk: Span, stale: &[u32]) -> ChunkEstimate {
+        let pages = stale[chunk.chunk()];
         let dirty = match self.outbox.dirty_log().is_armed(chunk) {
             true => pages,
             false => narrow(floor((f64::from(pages) * self.sampler.dirty_share(chunk)).ceil())),
@@ -565,8 +568,8 @@ fn put_off_sparse(chunks: &mut [ChunkEstimate], missing: u64) {
 }
 
 /// The plan for a round: the chunks that have anything to send, from cold to hot.
-fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &PageSet) -> Vec<Planned> {
-    chunks.retain(|it| it.planned.pages > 0 || unsent_holes.count(it.planned.chunk) > 0);
+fn coldest_first(mut chunks: Vec<ChunkEstimate>, unsent_holes: &[u32]) -> Vec<Planned> {
+    chunks.retain(|it| it.planned.pages > 0 || unsent_holes[it.planned.chunk.chunk()] > 0);
     chunks.sort_by_key(|it| it.heat);
     chunks.into_iter().map(|it| it.planned).collect()
 }
@@ -586,7 +589,7 @@ mod tests {
                 heat: heat_of(pages),
             }));
             put_off_sparse(&mut chunks, (dense + 30).into());
-            coldest_first(chunks, &PageSet::empty(all.end)).len()
+            coldest_first(chunks, &[0; 4]).len()
         };
         assert_eq!([500, 200, 0].map(planned), [1, 4, 3]);
     }
@@ -602,7 +605,7 @@ mod tests {
             };
             let mut chunks = Vec::from_iter(all.split(CHUNK_PAGES).map(cold));
             chunks[1].suspect(100, is_finishing);
-            let plan = coldest_first(chunks, &PageSet::empty(all.end));
+            let plan = coldest_first(chunks, &[0; 2]);
             Vec::from_iter(plan.iter().map(|it| it.chunk.chunk()))
         };
         assert_eq!([false, true].map(order), [[0, 1], [1, 0]]);

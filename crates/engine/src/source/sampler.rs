@@ -46,6 +46,8 @@ struct Sample {
 pub struct Sampler {
     /// In address order.
     samples: Vec<Sample>,
+    /// Their pages. A search of the samples themselves would miss the cache at each step.
+    pages: Vec<Page>,
     /// Prefix sums: entry `i` counts the samples before `i` that have ever changed.
     changed_before: Vec<u32>,
     /// How many pages each sample stands for.
@@ -81,6 +83,7 @@ impl Sampler {
         samples.iter_mut().for_each(|sample| read(sample.page, &mut sample.copy));
         Self {
             changed_before: vec![0; samples.len() + 1],
+            pages: samples.iter().map(|sample| sample.page).collect(),
             samples,
             stride,
             block_bytes,
@@ -139,7 +142,7 @@ impl Sampler {
     }
 
     fn nearest(&self, chunk: Span) -> usize {
-        self.samples.partition_point(|it| it.page < chunk.start + chunk.len() / 2)
+        self.pages.partition_point(|&page| page < chunk.start + chunk.len() / 2)
     }
 
     /// Whether most pages around `chunk` have been rewritten nearly whole, as in a garbage collector's

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, TryRecvError};
 use decant_core::{Cause, timeout};
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::{KEPT_STREAMS, RESERVATIONS, ToDestination};
+use decant_protocol::message::{KEPT_STREAMS, LATE_CLEAN_LISTS, RESERVATIONS, ToDestination};
 use decant_protocol::{PageSet, StreamId};
 use decant_threads::{Queue, Reserved};
 
@@ -148,7 +148,10 @@ impl Session {
             workers.dialer.flow.on_session_opened();
             workers.outbox().retransmit(|_| true);
             // Finding the holes can take seconds, in which pings and fetches are already answered.
-            finals.iter().for_each(|finals| workers.outbox().resume_from(finals));
+            let takes_clean_lists = workers.features.contains(LATE_CLEAN_LISTS);
+            finals
+                .iter()
+                .for_each(|finals| workers.outbox().resume_from(finals, takes_clean_lists));
             workers.run();
         });
         self.jobs.push(job);

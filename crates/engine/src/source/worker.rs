@@ -369,6 +369,7 @@ impl Job for Workers {
     fn work(&self, core: &Core) -> bool {
         let _span = self.span.enter();
         self.waiting_frames.load(Relaxed) < MAX_WAITING_FRAMES && self.do_task(core)
+            || self.outbox().scan_while_link_is_full()
     }
 
     fn is_stopped(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Promises 4 and 8, under faults of one direction, or of some connections but not all.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
@@ -7,8 +8,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use decant_api::Postcopy;
+use decant_protocol::Round;
 use decant_protocol::handshake::Lane;
-use decant_protocol::message::ToDestination;
+use decant_protocol::message::{LATE_CLEAN_LISTS, ToDestination};
 use nix::sched::{CloneFlags, unshare};
 use parking_lot::Mutex;
 
@@ -16,7 +18,7 @@ use crate::pair::{FILLED, Flag, Moves, Pair, SHORT_POSTCOPY_TIMEOUT_MS, loopback
 use crate::progress::{
     LAST, assert_guest_gets, in_postcopy, start_in_postcopy, with_every_page_missing,
 };
-use crate::wiretap::{Fate, Frame};
+use crate::wiretap::{self, Fate, Frame};
 
 /// The most that a packet holds on a path with the wrong MTU.
 const SMALL_PACKET_BYTES: usize = 1400;
@@ -113,6 +115,47 @@ fn a_new_session_starts_though_large_packets_to_the_source_are_dropped() {
     });
     pair.moved(&moves);
     pair.assert_differs_in(&[]);
+}
+
+/// Every connection is reset at the first clean list, until the source opens a new session. Gives how many
+/// pages of data it sends after the pause.
+fn pages_sent_after_a_lost_clean_list(route: fn(SocketAddr) -> SocketAddr) -> usize {
+    let (pair, sent) = (Pair::new(Postcopy::Auto), Arc::new(Mutex::new(0)));
+    let (redials, reset, reopened) = (Redials::default(), Flag::default(), Flag::default());
+    *pair.old.on_pause.lock() = Some(Box::new(|guest| {
+        guest.write(LAST, 1);
+        Ok(())
+    }));
+    let (count, has_reopened) = (sent.clone(), reopened.clone());
+    let tap = move |frame: &mut Frame| {
+        if frame.header.round == Round::FINAL {
+            reset.raise();
+            *count.lock() += frame.copies().iter().filter(|copy| copy.1 != 0).count();
+        }
+        if reset.is_raised() && frame.is_greeting() && frame.lane == Lane::Control {
+            reopened.raise();
+        }
+        let is_of_new_session = reopened.is_raised() && redials.note(frame);
+        if is_of_new_session || !reset.is_raised() { Fate::Pass } else { Fate::Reset }
+    };
+    let into = pair.receive();
+    let address = wiretap::start(route(loopback(pair.destination.port())), tap, wiretap::pass);
+    pair.moved(&Moves { out: pair.send(address), into });
+    pair.assert_differs_in(&[]);
+    assert!(has_reopened.is_raised());
+    *sent.lock()
+}
+
+#[test]
+fn a_session_that_opens_before_the_clean_lists_have_arrived_sends_no_clean_page_again() {
+    let pages = pages_sent_after_a_lost_clean_list(|address| address);
+    assert!((1..FILLED as usize / 2).contains(&pages), "{pages}");
+}
+
+#[test]
+fn such_a_session_sends_every_page_to_a_destination_that_takes_no_late_clean_lists() {
+    let pages = pages_sent_after_a_lost_clean_list(|to| wiretap::without(LATE_CLEAN_LISTS, to));
+    assert!(pages >= FILLED as usize, "{pages}");
 }
 
 /// No new connection can be made. The only stream and the urgent connection have a blip, and when they

@@ -158,7 +158,8 @@ fn the_longest_greeting_is_refused_like_any_other() {
     let into = pair.receive();
     let mut hello = hello(&pair.attempt, Lane::Control);
     // The refusal quotes this, and quoting makes it longer.
-    hello.format.requires.insert("\"".repeat(8000));
+    let room = Kind::Handshake.max_bytes() - handshake::encode(&hello).len() - r#","""#.len();
+    hello.format.requires.insert("\"".repeat(room / 2));
     let mut peer = Peer::connect(pair.destination.port(), None, label(&pair.attempt));
     peer.greet(&hello);
     assert!(matches!(peer.reply(), Some(Err(Refusal::Format { .. }))));

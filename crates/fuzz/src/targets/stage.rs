@@ -166,10 +166,10 @@ impl Expected {
         }
     }
 
-    /// A new agent trusts only final pages, and takes only final copies.
+    /// A new agent takes only final copies, and the source's word on which pages are clean.
     fn forget(&mut self) {
         if !self.is_final() {
-            (self.round, self.may_be_kept) = (Some(Round::LAST), false);
+            (self.round, self.may_be_kept) = (Some(Round::LAST), true);
         }
     }
 }

@@ -43,6 +43,9 @@ const POOR_ROUND: f64 = 0.8;
 /// After such a round, a brownout of up to this share of the goal will do.
 const FLOOR_ALLOWANCE: f64 = 0.5;
 
+/// Sending that takes no longer than this many peeks at the dirty log is left to postcopy.
+const FLOOR_PEEKS: f64 = 1.5;
+
 /// A second of sending in postcopy counts as this many of lost work. Faults slow the sending, and the
 /// guest stays slow until it has its huge mappings back (journal/cost-of-precopy.md).
 const BROWNOUT_WEIGHT: u32 = 6;
@@ -191,9 +194,7 @@ impl Brownout {
             _ if stats.round >= MAX_ROUNDS => Some(Reason::NoProgress),
             _ if now.waste <= CHEAP_WASTE => None,
             None => Some(Reason::Wasteful),
-            Some(goal) if now.rest <= allowance(goal, stats.scan + stats.comparison) => {
-                Some(Reason::GoalMet)
-            }
+            Some(goal) if now.rest <= allowance(goal, stats) => Some(Reason::GoalMet),
             Some(goal) if is_at_floor && now.brownout <= goal.mul_f64(FLOOR_ALLOWANCE) => {
                 Some(Reason::GoalMet)
             }
@@ -260,8 +261,11 @@ impl Brownout {
     }
 }
 
-/// How much sending time may be left to postcopy: a third of the goal, less the last `scan`, which
+/// How much sending time may be left to postcopy: a third of the goal, less the last scan, which
 /// no round shortens. The rest of the goal is for the guest to catch up with its delayed work.
-fn allowance(goal: Duration, scan: Duration) -> Duration {
-    (goal / 3).saturating_sub(scan).max(goal / 10)
+///
+/// A round takes at least one peek, so no round of a large guest leaves much less than a peek's time of sending.
+fn allowance(goal: Duration, stats: &PrecopyStats) -> Duration {
+    let floor = stats.scan.mul_f64(FLOOR_PEEKS).max(goal / 10);
+    (goal / 3).saturating_sub(stats.scan + stats.comparison).max(floor)
 }

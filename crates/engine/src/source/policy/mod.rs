@@ -52,6 +52,8 @@ pub struct PrecopyStats {
     pub writes: Writes,
     /// How long a dirty scan of all memory takes.
     pub scan: Duration,
+    /// What the latest peek took for the memory that is tracked by page, and nearly clean.
+    pub clean_scan: ScanTime,
     /// How long all the workers would take to compare the suspect chunks, beside that scan.
     pub comparison: Duration,
     /// The path's round-trip time, with no queue.
@@ -83,6 +85,13 @@ pub struct PrecopyStats {
     pub guest: Usage,
 }
 
+/// Pages whose page tables were scanned, and how long that took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanTime {
+    pub pages: u64,
+    pub time: Duration,
+}
+
 /// Pages that were read, and the bytes that they came to on the wire.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
@@ -105,6 +114,8 @@ pub enum Decision {
     /// The downtime would meet its goal on a cleared link with at most this queueing delay. Reserve the
     /// link, wait a while for that, and ask again.
     AwaitLink(Duration),
+    /// The guest's size alone makes the downtime at least this long, which is over its limit.
+    TooBig(Duration),
     /// Precopy will not converge. `downtime` is the shortest forecast downtime, and `fixed` the part
     /// of it that no round can shorten.
     GiveUp {

@@ -16,7 +16,7 @@ use decant_api::Parameters;
 use decant_protocol::cast::{floor, narrow};
 use decant_protocol::{PAGE_BYTES, Round};
 
-use super::{Decision, PrecopyStats};
+use super::{Decision, PrecopyStats, ScanTime};
 
 /// The time to stop a VMM, save and load its device state, and resume it.
 const HANDOVER: Duration = Duration::from_millis(4);
@@ -24,6 +24,10 @@ const HANDOVER: Duration = Duration::from_millis(4);
 /// The last scan takes about this many times as long as a peek at the dirty log, since its clean
 /// lists must be sent and applied.
 const LAST_SCAN_PEEKS: u32 = 2;
+
+/// The scans of the first round foretell the last once this many in a row agree, each of at least 1 GiB.
+const TELLING_PEEKS: u32 = 3;
+const TELLING_PAGES: u64 = 1 << 18;
 
 /// Sending in the pause takes this many times as long: the link starts from idle, and the pages are
 /// scattered.
@@ -85,6 +89,10 @@ pub struct Never {
     peak_link_rate: f64,
     /// Whole pages on the wire in the latest rounds in a row that were all quicker than that.
     quick_pages: f64,
+    /// The pages of data, all of which the last scan will walk.
+    pages: u64,
+    /// How many peeks in a row have shown that scan to be too long, and the least downtime that they gave.
+    too_big: (u32, Duration),
     /// The counters at the start of this round.
     base: PrecopyStats,
     rounds: u8,
@@ -141,6 +149,8 @@ impl Never {
             link_rate: 0.0,
             peak_link_rate: 0.0,
             quick_pages: 0.0,
+            pages: missing,
+            too_big: (0, Duration::MAX),
             base: PrecopyStats { missing, ..PrecopyStats::default() },
             rounds: 0,
             shortest: Duration::MAX,
@@ -161,7 +171,7 @@ impl Never {
 
     pub fn decide(&mut self, now: &PrecopyStats) -> Decision {
         if !now.round_over {
-            return Decision::Continue;
+            return self.foresee_last_scan(now).map_or(Decision::Continue, Decision::TooBig);
         }
         let before = *self;
         let round = RoundRates::between(&std::mem::replace(&mut self.base, *now), now);
@@ -178,9 +188,7 @@ impl Never {
         let pages = MIN_ROUND_PAGES.max(round.wire * sending.as_secs_f64());
         self.quick_pages = if is_quick { self.quick_pages + pages } else { 0.0 };
         let is_burst = is_quick && self.quick_pages < BURST_PAGES;
-        let scans = if self.counts_scans { LAST_SCAN_PEEKS * now.scan } else { Duration::ZERO };
-        // Half an RTT each for the device state, the last acknowledgement and the commit.
-        let fixed = HANDOVER + scans + now.rtt * 3 / 2;
+        let fixed = self.fixed_downtime(now.scan, now.rtt);
         let downtime = fixed + self.sending_time(&round, now, is_burst);
         tracing::debug!(?round.time, round.sent, round.dirty, now.missing, ?fixed, ?downtime, self.speed);
         let room = self.max_downtime.checked_sub(downtime).filter(|_| !now.straggling);
@@ -235,6 +243,29 @@ impl Never {
             return Decision::GiveUp { downtime: self.on_offer(downtime, now), fixed };
         }
         Decision::Continue
+    }
+
+    /// The part of the downtime that no round shortens, if a peek takes `scan`.
+    fn fixed_downtime(&self, scan: Duration, rtt: Duration) -> Duration {
+        let scans = if self.counts_scans { LAST_SCAN_PEEKS * scan } else { Duration::ZERO };
+        // Half an RTT each for the device state, the last acknowledgement and the commit.
+        HANDOVER + scans + rtt * 3 / 2
+    }
+
+    /// The least downtime, once the part of the guest that has been sent shows it to be over the limit.
+    /// That goes by CPU time and leaves out all but the page tables, so it errs towards going on.
+    fn foresee_last_scan(&mut self, now: &PrecopyStats) -> Option<Duration> {
+        let ScanTime { pages, time } = now.clean_scan;
+        if self.rounds > 0 || pages < TELLING_PAGES || !self.counts_scans {
+            return None;
+        }
+        let downtime = self.fixed_downtime(time.mul_f64(self.pages as f64 / pages as f64), now.rtt);
+        let (peeks, least) = self.too_big;
+        self.too_big = match downtime > self.max_downtime && !self.max_downtime.is_zero() {
+            true => (peeks + 1, least.min(downtime)),
+            false => (0, Duration::MAX),
+        };
+        (self.too_big.0 >= TELLING_PEEKS).then_some(self.too_big.1)
     }
 
     /// The downtime to give as the reason, after a round that forecast `latest`. It is within the limit
@@ -394,6 +425,28 @@ mod tests {
         assert_eq!(outcome.peak_percent, 0);
         assert!(
             run(huge, Parameters { max_downtime_ms: 300, ..Parameters::default() }).keeps_to(300.0)
+        );
+    }
+
+    #[test]
+    fn a_guest_that_is_too_big_for_its_limit_is_given_up_early_in_the_first_round() {
+        const GIB: u64 = 1 << 18;
+        // Each peek is of 2 GiB more, out of 96, and takes so many microseconds for each.
+        let decide = |max_downtime_ms, costs: &[u64]| {
+            let mut policy =
+                Never::new(Parameters { max_downtime_ms, ..Parameters::default() }, 96 * GIB);
+            let decisions = costs.iter().zip(1..).map(|(us, peek)| {
+                let (pages, time) = (2 * peek * GIB, Duration::from_micros(2 * peek * us));
+                let clean_scan = ScanTime { pages, time };
+                policy.decide(&PrecopyStats { clean_scan, ..PrecopyStats::default() })
+            });
+            decisions.last().unwrap()
+        };
+        assert_eq!(decide(50, &[600, 500, 700]), Decision::TooBig(Duration::from_millis(100)));
+        assert_eq!(decide(50, &[600, 500, 200, 700, 700]), Decision::Continue, "it may be noise");
+        assert_eq!(
+            [0, 110].map(|limit| decide(limit, &[500; 9])),
+            [const { Decision::Continue }; 2]
         );
     }
 
