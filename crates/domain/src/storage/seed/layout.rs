@@ -23,8 +23,9 @@ use super::direct::DirectFile;
 use super::tables::{COPIED, ENTRY_BYTES, Geometry};
 use crate::storage::copies::long_reads::write_stamp;
 
-/// The most ranges in all of a domain's outlines, which travel in its offer.
-const MAX_RANGES: usize = 16_384;
+/// The most ranges in all of a domain's outlines, which travel in its offer. They take a quarter of what an
+/// agent parses of another's request.
+const MAX_RANGES: usize = 4096;
 
 /// A source outlines only as much of a disk as it gets through in this time.
 const OUTLINE_TIME: Duration = Duration::from_secs(5);
