@@ -6,6 +6,8 @@
 
 ## The decision
 
+The bulk of a disk is now [seeded](seeding.md), and the mirror copies all of one only if it cannot be.
+
 QEMU's own `blockdev-mirror` writes to the NBD export that libvirt's Prepare makes, through the agents' relay. The jobs are completed in the pause, before the devices are saved.
 The handover did not change: it commits only after a save, and a save fails unless the copies are whole.
 

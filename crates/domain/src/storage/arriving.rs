@@ -338,11 +338,15 @@ impl ArrivingDisks {
             if let Some(outline) = outlines.get(&disk.target).filter(|_| *can_seed) {
                 target.lay_out(outline).map_err(DiskError::of_target(path))?;
             }
+            let is_whole = |outline: &Outline| matches!(outline[..], [[0, end]] if end >= *bytes);
             Ok(Export {
                 target: disk.target.clone(),
                 bytes: *bytes,
                 is_empty_overlay: target.is_empty_overlay,
                 path: path.clone(),
+                is_preallocated: format == "raw"
+                    && target.wanted.space >= *bytes
+                    && outlines.get(&disk.target).is_some_and(is_whole),
                 can_seed: *can_seed,
                 older: target.older.as_ref().map(|older| Older { version: older.version }),
             })

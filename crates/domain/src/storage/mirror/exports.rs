@@ -28,6 +28,8 @@ pub(crate) struct Export {
     pub is_empty_overlay: bool,
     /// Its place.
     pub path: PathBuf,
+    /// Whether it is raw, and its source's file has all its space.
+    pub is_preallocated: bool,
     /// Whether its source can seed it.
     pub can_seed: bool,
     /// Set if its place is not blank, and holds an older copy of it.
@@ -100,7 +102,12 @@ impl Exported {
                 let copy = proven.copies.iter().find(|copy| copy.id == image.id);
                 (copy.map_or(&*image.path, |copy| &copy.partial), image.id, &*disk.format)
             });
-            Seeded { alias: &disk.alias, bytes: export.bytes, image }
+            Seeded {
+                alias: &disk.alias,
+                bytes: export.bytes,
+                is_preallocated: export.is_preallocated,
+                image,
+            }
         }));
         let open = || Seedbed::open((flows, source), (qemu, sockets.path(Service::Nbd)), &copies);
         let seedbed = self.0.iter().all(|(export, ..)| export.can_seed).then(open).transpose()?;

@@ -28,6 +28,7 @@ pub(crate) struct Seeded<'a> {
     /// libvirt's name for its disk's device.
     pub alias: &'a str,
     pub bytes: u64,
+    pub is_preallocated: bool,
     /// Where its file is now, which file that must be, and its format. `None` if it is encrypted or a slice.
     pub image: Option<(&'a Path, FileId, &'a str)>,
 }
@@ -47,7 +48,7 @@ impl Seedbed {
     ) -> io::Result<Self> {
         let (storage, mut writers) = (Storage::spawn()?, Vec::new());
         let connections = (CONNECTIONS.0 / copies.len().max(1)).clamp(1, CONNECTIONS.1);
-        for Seeded { alias, bytes, image } in copies {
+        for Seeded { alias, bytes, is_preallocated, image } in copies {
             let (pid, socket, name) = (qemu.pid(), socket.to_owned(), format!("drive-{alias}"));
             let export = Pool::new(connections, move || {
                 let socket = connect_to(&socket, pid)?;
@@ -65,6 +66,9 @@ impl Seedbed {
                 Some(export),
                 Some(qemu.try_clone()?),
             )?));
+            if *is_preallocated {
+                writers[writers.len() - 1].preallocate()?;
+            }
         }
         let disks = writers.iter().map(|writer| writer.clone() as _).collect();
         Ok(Self { intake: flows.expect(source, disks).map_err(io::Error::other)?, writers })

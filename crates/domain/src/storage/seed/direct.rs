@@ -23,6 +23,8 @@ pub(crate) struct DirectFile {
     direct: File,
     /// The same file, for a write that is not aligned.
     pub cached: File,
+    /// Whether zeros must keep their space.
+    is_preallocated: bool,
 }
 
 impl DirectFile {
@@ -35,7 +37,15 @@ impl DirectFile {
             _ if Sabotage::SeedReadsCache.is_on() && !is_written => cached.try_clone()?,
             direct => direct?,
         };
-        Ok(Self { direct, cached })
+        Ok(Self { direct, cached, is_preallocated: false })
+    }
+
+    /// Gives the first `bytes` their space for good, if the file system can.
+    pub fn preallocate(&mut self, bytes: u64) -> io::Result<()> {
+        match fallocate(&self.direct, FallocateFlags::KEEP_SIZE, 0, bytes) {
+            Err(Errno::OPNOTSUPP | Errno::INVAL) => Ok(()),
+            outcome => Ok(outcome.map(|()| self.is_preallocated = true)?),
+        }
     }
 
     /// What lies beyond the file's end reads as zeros, as it does for QEMU.
@@ -69,7 +79,8 @@ impl DirectFile {
     }
 
     pub fn zero(&self, range: Range<u64>) -> io::Result<()> {
-        for manner in [FallocateFlags::PUNCH_HOLE, FallocateFlags::ZERO_RANGE] {
+        let manners = [FallocateFlags::PUNCH_HOLE, FallocateFlags::ZERO_RANGE];
+        for manner in manners.into_iter().skip(self.is_preallocated.into()) {
             let flags = manner | FallocateFlags::KEEP_SIZE;
             match fallocate(&self.direct, flags, range.start, range.end - range.start) {
                 Err(Errno::OPNOTSUPP | Errno::INVAL) => {}

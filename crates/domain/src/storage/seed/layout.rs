@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -41,15 +41,24 @@ const TABLES_AT: u64 = 40;
 /// Has the file's [`write_stamp`] as it was laid out.
 const STAMP_ATTRIBUTE: &str = "trusted.decant.laid-out";
 
-/// On a source: the outline of each of these disks that has one, by its target.
+/// On a source: the outline of each of these disks that has one, by its target. That of a raw file is all of
+/// it, if that is preallocated.
 pub(crate) fn outlines(
     libvirt: &mut Connection,
     disks: &[Disk],
 ) -> Result<BTreeMap<String, Outline>, decant_libvirt::Error> {
     let mut outlines = BTreeMap::new();
-    for disk in disks.iter().filter(|disk| disk.format == "qcow2") {
+    for disk in disks {
         let path = disk.image.as_ref().map(|image| libvirt.path_of(image)).transpose()?.flatten();
-        let found = path.and_then(|path| outline(&path, MAX_RANGES / disks.len()).ok());
+        let found = path.and_then(|path| match &*disk.format {
+            "qcow2" => outline(&path, MAX_RANGES / disks.len()).ok(),
+            "raw" if !disk.discards && disk.offset == 0 => {
+                let file = path.metadata().ok().filter(|file| file.is_file())?;
+                (file.blocks() * 512 >= file.len())
+                    .then(|| vec![[0, file.len().next_multiple_of(512)]])
+            }
+            _ => None,
+        });
         outlines.extend(found.map(|outline| (disk.target.clone(), outline)));
     }
     Ok(outlines)

@@ -58,6 +58,11 @@ impl Writer {
         Ok(Self { bytes, mapped: mapped.into(), export, is_export_unflushed: false.into(), owner })
     }
 
+    /// For a raw copy whose guest must never run out of space.
+    pub fn preallocate(&self) -> io::Result<()> {
+        self.mapped.write().iter_mut().try_for_each(|mapped| mapped.file.preallocate(self.bytes))
+    }
+
     /// Call it before anyone else writes through the export.
     pub fn leave_to_qemu(&self) -> io::Result<()> {
         if Sabotage::SeedWritesUnderMirror.is_on() {

@@ -34,10 +34,16 @@ const fn qcow2(name: &'static str, make: &'static str) -> Disk {
     Disk { name, make, driver: "type='qcow2' cache='none'", opening: "driver=qcow2" }
 }
 
-const DISKS: [Disk; 13] = [
+const DISKS: [Disk; 14] = [
+    Disk {
+        name: "thick",
+        make: "dd if=noise of=$disk",
+        driver: "type='raw'",
+        opening: "driver=raw",
+    },
     Disk {
         name: "odd",
-        make: "cp noise $disk; truncate -s +1536 $disk $disk.expected",
+        make: "cp noise $disk; truncate -s +33555968 $disk $disk.expected",
         driver: "type='raw'",
         opening: "driver=raw",
     },
@@ -107,18 +113,19 @@ impl Disk {
     fn xml(&self, index: usize) -> String {
         let Self { name, driver, .. } = self;
         let (kind, attribute) = if *name == "device" { ("block", "dev") } else { ("file", "file") };
+        let discard = if *name == "thick" { "ignore" } else { "unmap" };
         let secret = format!("<secret type='passphrase' uuid='{SECRET}'/>");
         let encryption = name
             .starts_with("luks")
             .then(|| format!("<encryption format='luks'>{secret}</encryption>"));
         format!(
-            "<disk type='{kind}'><driver {driver} discard='unmap'/>
+            "<disk type='{kind}'><driver {driver} discard='{discard}'/>
                <source {attribute}='{LOCAL}/{name}'>{}</source>
                <target dev='vd{}' bus='virtio'/><alias name='ua-{name}'/>
                <address type='pci' slot='{}'/></disk>",
             encryption.unwrap_or_default(),
             char::from(b'b' + index as u8),
-            index + 3,
+            index + 2,
         )
     }
 
@@ -195,6 +202,10 @@ pub fn every_kind_of_image_arrives_whole(options: Options) -> Result<()> {
     guest.home = "b";
     guest.check_at_rest(rig)?;
     rig.virsh("b", "destroy web")?;
+    let mib = |name| {
+        anyhow::Ok(rig.script("b", &format!("du -m {LOCAL}/{name} | cut -f1"))?.parse::<u64>()?)
+    };
+    ensure!(mib("thick")? >= 8 && mib("odd")? < 16, "a raw file has gained or lost its holes");
     for disk in &disks {
         let expected = disk.script(rig, "a", "md5sum <$disk.expected")?;
         let read = "qemu-img convert $key --image-opts $opening found; md5sum <found";
