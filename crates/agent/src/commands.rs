@@ -229,6 +229,7 @@ impl Agent {
             watermark,
             capacity_mib: self.config.capacity_mib,
             memory_pools: crate::memory_pools::read(self.config.capacity_mib),
+            huge_pools: crate::huge_pools::read(&host.inventory.huge_pages()),
             stream_port: self.engine.port(),
             highest_epoch: host.inventory.epochs.highest(now_ms()),
             features: self.engine.features(),

@@ -90,7 +90,7 @@ impl Baseline {
 fn record(host: &mut HostState, found: &Found) -> io::Result<()> {
     let Found { name, memory_mib, settings, activity, .. } = found;
     let spec =
-        settings.clone().into_spec(name, *memory_mib).with_huge_pages(found.demands.has_huge_pages);
+        settings.clone().into_spec(name, *memory_mib).with_memory_layout(&found.demands.memory);
     let spec = spec.with_pause(*activity == Activity::Paused).with_veto(found.veto.as_ref());
     let state = match activity {
         Activity::Starting => CopyState::Booting,

@@ -16,6 +16,7 @@ mod epochs;
 mod files;
 mod grant;
 mod host;
+mod huge_pools;
 mod inventory;
 pub mod memory_pools;
 mod metrics;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::disks::Image;
+use crate::memory::HugePages;
 use crate::seeds::HostSeeds;
 use crate::steps::HostSteps;
 use crate::traits::{DomainNeeds, FreeDisk, Traits};
@@ -59,6 +60,9 @@ pub struct Report {
     /// The limits on each kind of that memory. Without them, domains are not marked with their kind.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_pools: Option<MemoryPools>,
+    /// The huge pages that guests may have, used or free, by size and NUMA node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub huge_pools: Vec<HugePages>,
     /// The port on which the agent accepts migration connections.
     pub stream_port: u16,
     /// The stream features that the agent supports.
@@ -242,6 +246,7 @@ impl Delta {
                 .as_ref()
                 .filter(|_| new.definitions != old.definitions)
                 .cloned(),
+            huge_pools: new.huge_pools.clone(),
             free_disk: new.free_disk.clone(),
             seeds: new.seeds.clone(),
             vmms: new.vmms.clone(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::memory::MemoryLayout;
 use crate::{Vm, VmSpec, VmState};
 
 /// The [`VmSpec::vmm`] of every domain.
@@ -15,6 +16,9 @@ const PAUSED: &str = "paused";
 
 /// The key in the [`VmSpec::settings`] of a domain whose RAM comes from the pool of huge pages.
 const HUGE_PAGES: &str = "huge_pages";
+
+/// The key in the [`VmSpec::settings`] of a domain whose RAM is not all ordinary, for its [`MemoryLayout`].
+const MEMORY: &str = "memory";
 
 /// The key in the [`VmSpec::settings`] of a domain that cannot move, for its [`Veto`].
 const VETO: &str = "veto";
@@ -128,6 +132,32 @@ impl VmSpec {
         self
     }
 
+    /// How its RAM differs from ordinary memory. An agent of 0.3.0 tells only [`Self::has_huge_pages`].
+    pub fn memory_layout(&self) -> MemoryLayout {
+        let layout = self.settings.get(MEMORY).filter(|_| self.vmm == LIBVIRT);
+        layout.and_then(|layout| MemoryLayout::deserialize(layout).ok()).unwrap_or_default()
+    }
+
+    /// The same domain with this layout, marked as having huge pages if it has no others.
+    pub fn with_memory_layout(mut self, layout: &MemoryLayout) -> Self {
+        if let Some(settings) = self.settings.as_object_mut().filter(|_| self.vmm == LIBVIRT) {
+            match *layout == MemoryLayout::default() {
+                true => settings.remove(MEMORY),
+                false => settings
+                    .insert(MEMORY.into(), serde_json::to_value(layout).expect("it is plain data")),
+            };
+        }
+        let is_all_huge = layout.is_all_huge(self.memory_mib);
+        self.with_huge_pages(is_all_huge)
+    }
+
+    /// What it takes of its host's capacity: its RAM, but for what is unplugged.
+    pub fn booked_mib(&self) -> u64 {
+        let layout = self.settings.get(MEMORY).filter(|_| self.vmm == LIBVIRT);
+        let unplugged_mib = layout.and_then(|layout| layout["unplugged_mib"].as_u64());
+        self.memory_mib.saturating_sub(unplugged_mib.unwrap_or(0))
+    }
+
     /// Its settings, if it is a domain.
     pub fn domain(&self) -> Option<DomainSettings> {
         (self.vmm == LIBVIRT).then(|| DomainSettings::deserialize(&self.settings).ok())?
@@ -173,7 +203,7 @@ impl VmSpec {
             DomainSettings { engine: Some(MigrationEngine::Libvirt), why: Some(why), ..domain };
         let settings = domain.into_spec(&self.name, 0).settings;
         let spec = Self { settings, ..self.clone() }.with_pause(self.is_paused());
-        Some(spec.with_huge_pages(self.has_huge_pages()))
+        Some(spec.with_memory_layout(&self.memory_layout()).with_huge_pages(self.has_huge_pages()))
     }
 
     /// Why decant's engine would not move it, fit for a terminal.

@@ -8,6 +8,7 @@ mod domain;
 pub mod events;
 pub mod exposure;
 pub mod lists;
+pub mod memory;
 mod migration;
 pub mod overview;
 pub mod preparation;

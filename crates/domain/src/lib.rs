@@ -83,7 +83,7 @@ pub use crate::storage::kept::sender::SeedSender;
 pub use crate::storage::kept::upkeep::{SeedFile, Stock, drop_seed};
 pub use crate::storage::proven_files::ProvenFiles;
 pub use crate::survey::{Activity, Found, Survey};
-pub use crate::traits::{Demands, HostFacts};
+pub use crate::traits::{Demands, HostFacts, has_operators_hook};
 use decant_vmm::storage::Storage;
 use decant_vmm::{Error, Process, Vmm};
 

@@ -254,6 +254,11 @@ impl Agent {
             }
             _ => error.into(),
         })?;
+        // A caller may have chosen other nodes, and a hook may grow the pools.
+        if !matches!(placer, Placer::Caller { .. }) && !decant_domain::has_operators_hook() {
+            let pools = crate::huge_pools::read(&host.inventory.huge_pages());
+            host.inventory.check_huge_pages(&attempt.vm, &pools)?;
+        }
         host.note(attempt).map_err(internal)?;
         let vm_dir = host.files.new_vm_dir();
         host.reserve(entry.clone(), vm_dir.clone());

@@ -13,6 +13,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use decant_api::agent::{Attempt, Resolve};
+use decant_api::memory::{HugePages, Shortage};
 use decant_api::{DomainSettings, MigrationId, Problem, ProblemKind, Vm, VmSpec, VmState};
 use decant_vmm::Kind;
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,8 @@ pub enum RequestError {
         "the VM needs {needed} MiB in this host's tmpfs for guests' RAM, which can spare {free} MiB"
     )]
     NoSpace { needed: u64, free: u64 },
+    #[error("this host {0}")]
+    NoHugePages(Shortage),
 }
 
 impl From<RequestError> for Problem {
@@ -108,7 +111,9 @@ impl From<RequestError> for Problem {
             RequestError::BadName(_) | RequestError::NoMemory => ProblemKind::Invalid,
             RequestError::Unknown(_) => ProblemKind::NotFound,
             RequestError::Busy(_) => ProblemKind::Unavailable,
-            RequestError::NoCapacity { .. } | RequestError::NoSpace { .. } => ProblemKind::NoRoom,
+            RequestError::NoCapacity { .. }
+            | RequestError::NoSpace { .. }
+            | RequestError::NoHugePages(_) => ProblemKind::NoRoom,
             _ => ProblemKind::Conflict,
         };
         Self::new(kind, error)
@@ -182,7 +187,8 @@ impl Inventory {
         let entry = self.entries.get(name).ok_or_else(|| RequestError::Unknown(name.clone()))?;
         // The attempt lacks the parameters that an older destination does not know.
         let wanted = VmSpec { parameters: entry.spec.parameters, ..attempt.vm.clone() };
-        // A controller of 0.3.0 drops that mark when it chooses the carrier.
+        // A controller of 0.3.0 drops these when it chooses the carrier, and memory may be plugged at any time.
+        let wanted = wanted.with_memory_layout(&entry.spec.memory_layout());
         let wanted = wanted.with_huge_pages(entry.spec.has_huge_pages());
         // The destination may be what keeps the engine from moving a domain.
         let by_libvirt = wanted.domain().and_then(|it| entry.spec.by_libvirt(it.why?));
@@ -224,14 +230,26 @@ impl Inventory {
     /// The capacity that no VM has booked.
     pub fn free_mib(&self) -> u64 {
         let living = self.entries.values().filter(|entry| !entry.has_failed());
-        self.capacity_mib.saturating_sub(living.map(|entry| entry.spec.memory_mib).sum())
+        self.capacity_mib.saturating_sub(living.map(|entry| entry.spec.booked_mib()).sum())
     }
 
     /// The RAM of libvirt's domains.
     pub fn domains_mib(&self) -> u64 {
         let living =
             self.entries.values().filter(|it| it.kind == Kind::Libvirt && !it.has_failed());
-        living.map(|entry| entry.spec.memory_mib).sum()
+        living.map(|entry| entry.spec.booked_mib()).sum()
+    }
+
+    /// The huge pages that VMs have booked.
+    pub fn huge_pages(&self) -> Vec<HugePages> {
+        let living = self.entries.values().filter(|entry| !entry.has_failed());
+        living.flat_map(|entry| entry.spec.memory_layout().huge).collect()
+    }
+
+    /// Checks that a VM's huge pages fit in the host's `pools`, beside those that are booked.
+    pub fn check_huge_pages(&self, spec: &VmSpec, pools: &[HugePages]) -> Result<(), RequestError> {
+        let shortage = Shortage::find(pools, self.huge_pages().iter(), &spec.memory_layout().huge);
+        shortage.map_or(Ok(()), |shortage| Err(RequestError::NoHugePages(shortage)))
     }
 
     pub fn check_fresh(&self, attempt: &Attempt) -> Result<(), RequestError> {
@@ -253,7 +271,7 @@ impl Inventory {
             return Err(RequestError::BadName(spec.name.clone()));
         }
         let free = self.free_mib();
-        match spec.memory_mib {
+        match spec.booked_mib() {
             0 => Err(RequestError::NoMemory),
             needed if needed > free => Err(RequestError::NoCapacity { needed, free }),
             mib if footprint_mib(mib) > space_mib => {

@@ -65,6 +65,29 @@ fn every_copy_but_a_failed_one_takes_capacity() {
 }
 
 #[test]
+fn a_domain_books_its_own_huge_pages_and_none_of_its_unplugged_memory() {
+    let pages = |node, mib| HugePages { page_kib: 2048, nodes: [node].into(), mib };
+    let domain = |node| {
+        let settings = decant_api::DomainSettings { uuid: "1".into(), engine: None, why: None };
+        let layout =
+            decant_api::memory::MemoryLayout { huge: vec![pages(node, 40)], unplugged_mib: 160 };
+        settings.into_spec("vm", 200).with_memory_layout(&layout)
+    };
+    let mut host = empty();
+    let entry =
+        host.admit_incoming(&Attempt { vm: domain(0), ..attempt(1, 1) }, Kind::Libvirt, PLENTY);
+    host.entries.insert("vm".into(), entry.unwrap());
+    assert_eq!(host.free_mib(), 60);
+    let pools = [pages(0, 60), pages(1, 60)];
+    assert_eq!(host.check_huge_pages(&domain(1), &pools), Ok(()));
+    let refusal = host.check_huge_pages(&domain(0), &pools).unwrap_err().to_string();
+    assert_eq!(
+        refusal,
+        "this host has room for 20 MiB in huge pages of 2 MiB on NUMA node 0, not 40 MiB"
+    );
+}
+
+#[test]
 fn the_tmpfs_must_hold_the_ram_and_its_bitmap() {
     assert!(boot(&empty(), spec("new", 9), 12).is_ok());
     assert_eq!(

@@ -9,20 +9,30 @@ mod storage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::Definitions;
+use decant_api::memory::MemoryLayout;
 use decant_api::traits::{DomainNeeds, FreeDisk, Names, TraitKind, Traits};
 use decant_libvirt::capabilities::{Emulator, GuestCpu};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::processors::parse_set;
 use decant_libvirt::{Connection, Domain, DomainXml};
 
+pub use self::networks::has_operators_hook;
 use self::storage::{Gauge, LocalDisk};
 use crate::Libvirt;
 
 /// QEMU may be upgraded under a running libvirtd, so that is asked again after this long.
 const CAPABILITIES_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The size of huge page that a domain gets if it names none. It is fixed at the host's boot.
+static DEFAULT_HUGE_PAGE_KIB: LazyLock<u64> = LazyLock::new(|| {
+    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let size = meminfo.lines().find_map(|line| line.strip_prefix("Hugepagesize:"));
+    size.and_then(|size| size.split_whitespace().next()?.parse().ok()).unwrap_or(2048)
+});
 
 /// The part of an agent's report by which domains are placed.
 #[derive(Clone, Debug, Default)]
@@ -49,8 +59,8 @@ impl HostFacts {
 /// What a domain's XML asks of its host.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Demands {
-    /// Whether all its RAM comes from the pool of huge pages.
-    pub has_huge_pages: bool,
+    /// How its RAM differs from ordinary memory.
+    pub memory: MemoryLayout,
     cpu: Option<GuestCpu>,
     vcpus: u16,
     pinned_processors: BTreeSet<usize>,
@@ -65,7 +75,7 @@ impl Demands {
     pub(crate) fn of(xml: &DomainXml) -> Self {
         let devices = xml.network_devices().filter(|it| !networks::is_guest_port(it));
         Self {
-            has_huge_pages: xml.has_only_huge_pages(),
+            memory: xml.memory_layout(*DEFAULT_HUGE_PAGE_KIB),
             cpu: xml.guest_cpu(),
             vcpus: xml.online_vcpus(),
             pinned_processors: xml.pinned_processors(),

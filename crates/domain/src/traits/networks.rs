@@ -20,11 +20,19 @@ pub(super) fn of_host() -> Option<Networks> {
     list(&fs::read_to_string(DEVICES).ok()?, ACTIVE_NETWORKS.as_ref(), HOOKS.as_ref())
 }
 
+/// Whether libvirt runs a hook that is not decant's as a domain arrives, which may provide what it needs.
+pub fn has_operators_hook() -> bool {
+    has_foreign_hook(HOOKS.as_ref())
+}
+
+fn has_foreign_hook(hooks: &Path) -> bool {
+    hooks.join("qemu").exists()
+        || names_in(&hooks.join("qemu.d")).any(|it| !OWN_HOOKS.contains(&&*it))
+}
+
 fn list(devices: &str, active_networks: &Path, hooks: &Path) -> Option<Networks> {
     // An operator's hook may make a bridge as the domain arrives, or plug the domain into another.
-    if hooks.join("qemu").exists()
-        || names_in(&hooks.join("qemu.d")).any(|it| !OWN_HOOKS.contains(&&*it))
-    {
+    if has_foreign_hook(hooks) {
         return None;
     }
     let devices = devices.lines().filter_map(|line| Some(line.split_once(':')?.0.trim().into()));

@@ -6,6 +6,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use decant_api::memory::HugePages;
 use decant_api::rules::{Labels, VmRules};
 use decant_api::traits::{Names, NeededDisk, TraitKind};
 use decant_api::{LIBVIRT, MigrationEngine, Postcopy, VmSpec};
@@ -77,7 +78,10 @@ pub struct Vm {
     pub(super) host_selector: Labels,
     pub(super) postcopy: Postcopy,
     pub(super) max_brownout_ms: u64,
+    /// Whether all its RAM is huge pages.
     pub(super) has_huge_pages: bool,
+    /// Those that it has, if its agent says which.
+    pub(super) huge_pages: Vec<HugePages>,
     memory_mib: u64,
     group_key: Option<Key>,
 }
@@ -104,7 +108,8 @@ impl Vm {
             postcopy: parameters.postcopy,
             max_brownout_ms: parameters.max_brownout_ms,
             has_huge_pages: spec.has_huge_pages(),
-            memory_mib: spec.memory_mib,
+            huge_pages: spec.memory_layout().huge,
+            memory_mib: spec.booked_mib(),
             key: Key::of(&spec.name),
             uuid: spec.uuid().map(Key::of),
             group_key: group.map(|it| Key::of(it)),
@@ -116,8 +121,19 @@ impl Vm {
         Self { mobility, ..self }
     }
 
+    /// Lets its huge pages be on any node, as Nova chooses others for its servers as they move.
+    pub fn unbind_memory(&mut self) {
+        self.huge_pages.iter_mut().for_each(|pages| pages.nodes.clear());
+    }
+
     pub(super) fn mib(&self) -> i64 {
         self.memory_mib as i64
+    }
+
+    /// The part of its memory that is huge pages.
+    pub(super) fn huge_mib(&self) -> u64 {
+        let mib = self.huge_pages.iter().map(|pages| pages.mib).fold(0, u64::saturating_add);
+        if self.has_huge_pages { self.memory_mib } else { mib.min(self.memory_mib) }
     }
 
     pub(super) fn cpu(&self) -> Option<&Names> {

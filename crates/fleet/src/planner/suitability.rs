@@ -1,5 +1,7 @@
 //! Which hosts suit a VM, and by which rule the others do not.
 
+use decant_api::agent::MemoryPools;
+use decant_api::memory::Shortage;
 use decant_api::traits::TraitKind;
 
 use super::capacity::{CapacityTable, Class, Fit, VmToPlace};
@@ -45,6 +47,8 @@ pub(super) enum Unsuitable<'a> {
     NoOrdinaryMemory { free_mib: u64, mib: u64 },
     #[error("has room for {free_mib} MiB in its pool of huge pages, not {mib} MiB")]
     NoHugePages { free_mib: u64, mib: u64 },
+    #[error("{0}")]
+    NoSuchPages(Shortage),
     #[error("is in {}, and the VM in {} (`decant host list` shows pools)", pool(*.0), pool(*.1))]
     OtherPool(Option<&'a str>, Option<&'a str>),
     #[error("has no label `{0}={1}`, which the VM's host selector asks for")]
@@ -196,32 +200,32 @@ impl<'a> CapacityTable<'a> {
     /// room that is still to be vacated, except in a sequence.
     fn check_memory_pool(&self, subject: VmToPlace<'a>, to: usize) -> Result<(), Unsuitable<'a>> {
         let (host, vm) = (&self.snapshot.hosts[to], subject.vm);
-        let Some(pools) =
-            host.report.memory_pools.filter(|pools| pools.huge_mib > 0 || vm.has_huge_pages)
-        else {
-            return Ok(());
-        };
-        let free_mib = |is_huge: bool, limit_mib: u64| {
-            let staying =
-                host.vms().iter().filter(|vm| !(self.is_sequence && self.is_reserved(vm)));
-            let all = staying.chain(self.capacity(to).reserved_in.iter().copied());
-            let of_kind = all.filter(|other| other.has_huge_pages == is_huge);
-            limit_mib.saturating_sub(of_kind.map(|other| other.mib().unsigned_abs()).sum())
-        };
-        let (huge_mib, ordinary_mib) =
-            (free_mib(true, pools.huge_mib), free_mib(false, pools.ordinary_mib));
-        let mib = vm.mib().unsigned_abs();
+        let has_any = |pools: &MemoryPools| pools.huge_mib > 0 || vm.huge_mib() > 0;
+        let Some(pools) = host.report.memory_pools.filter(has_any) else { return Ok(()) };
+        let staying = host.vms().iter().filter(|vm| !(self.is_sequence && self.is_reserved(vm)));
+        let others = staying.chain(self.capacity(to).reserved_in.iter().copied());
+        let ordinary_of = |vm: &Vm| vm.mib().unsigned_abs() - vm.huge_mib();
+        let huge_mib = pools.huge_mib.saturating_sub(others.clone().map(Vm::huge_mib).sum());
+        let ordinary_mib = pools.ordinary_mib.saturating_sub(others.clone().map(ordinary_of).sum());
         // An agent that reports no pools does not say which kind its domains have.
         let may_be_huge = vm.uuid.is_some()
             && subject
                 .source
                 .is_some_and(|source| self.snapshot.hosts[source].report.memory_pools.is_none());
-        match vm.has_huge_pages {
+        let mib = ordinary_of(vm);
+        if mib > ordinary_mib && !(may_be_huge && mib <= huge_mib) {
+            return Err(Unsuitable::NoOrdinaryMemory { free_mib: ordinary_mib, mib });
+        }
+        match (&vm.huge_pages[..], &host.report.huge_pools[..]) {
             // A hook of libvirt's may grow the pool, and QEMU does not start without its pages.
-            true if subject.is_destination_named || mib <= huge_mib => Ok(()),
-            true => Err(Unsuitable::NoHugePages { free_mib: huge_mib, mib }),
-            false if mib <= ordinary_mib || may_be_huge && mib <= huge_mib => Ok(()),
-            false => Err(Unsuitable::NoOrdinaryMemory { free_mib: ordinary_mib, mib }),
+            _ if subject.is_destination_named => Ok(()),
+            (wanted @ [_, ..], by_node @ [_, ..]) => {
+                let shortage =
+                    Shortage::find(by_node, others.flat_map(|it| &it.huge_pages), wanted);
+                shortage.map_or(Ok(()), |shortage| Err(Unsuitable::NoSuchPages(shortage)))
+            }
+            _ if vm.huge_mib() <= huge_mib => Ok(()),
+            _ => Err(Unsuitable::NoHugePages { free_mib: huge_mib, mib: vm.huge_mib() }),
         }
     }
 

@@ -100,7 +100,7 @@ impl Agent {
         let (report, name) = (&mut self.report, copy.spec.name.clone());
         report.memory_stats.extend(stats.map(|stats| (name.clone(), stats)));
         report.vms.push(copy);
-        let used_mib: u64 = report.vms.iter().map(|vm| vm.spec.memory_mib).sum();
+        let used_mib: u64 = report.vms.iter().map(|vm| vm.spec.booked_mib()).sum();
         assert!(used_mib <= report.capacity_mib, "the planner overfilled host `{}`", report.host);
         report.needs.get_or_insert_default().copy_from(needs, &name);
         self.changed_vms.insert(name);

@@ -43,7 +43,8 @@ pub fn forecast_with(
         let advice = "give a link of at least 10mbit, and a time to patch that is below the timeout and a year";
         return Err(Error::Invalid(advice.into()));
     }
-    let used = |report: &Report| report.vms.iter().map(|vm| vm.spec.memory_mib << 20).sum::<u64>();
+    let used =
+        |report: &Report| report.vms.iter().map(|vm| vm.spec.booked_mib() << 20).sum::<u64>();
     let disks = |report: &Report| {
         report.needs.iter().flat_map(|needs| &needs.disks).map(|disk| disk.mib << 20).sum::<u64>()
     };
@@ -59,7 +60,7 @@ pub fn forecast_with(
         rollout.policy.moves_per_host = Some(moves.saturating_mul(stride));
     }
 
-    let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.memory_mib << 20, ..Work::default() };
+    let once = |vm: &VmSpec, _| Work { precopy_bytes: vm.booked_mib() << 20, ..Work::default() };
     let mut simulator = FleetSimulator::new(intent, reports, link_rate, once);
     simulator.fleet.refusals = refusals;
     simulator.store = None;

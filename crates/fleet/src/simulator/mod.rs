@@ -343,7 +343,7 @@ impl<'a> FleetSimulator<'a> {
         HostLoad {
             host: host.into(),
             vms: vms.len(),
-            used_mib: vms.iter().map(|vm| vm.spec.memory_mib).sum(),
+            used_mib: vms.iter().map(|vm| vm.spec.booked_mib()).sum(),
             capacity_mib: *capacity_mib,
             vcpus: needs
                 .iter()

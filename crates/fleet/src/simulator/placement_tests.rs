@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use decant_api::controller::{Consolidate, Drain, MigrateVm};
+use decant_api::memory::{HugePages, MemoryLayout};
 use decant_api::rollout::{DryRun, Policy, Stage, StartRollout, State};
 use decant_api::rules::{LabelHost, SetVmRules};
 use decant_api::traits::{FreeDisk, Names, NeededDisk};
@@ -105,6 +106,46 @@ fn huge_pages_are_counted_apart() {
         );
         assert_eq!(simulator.hosts_of_vms("a"), hosts);
     }
+}
+
+/// Makes domains of `a`'s VMs, with this layout.
+fn lay_out(reports: &mut [Report], layout: &MemoryLayout) {
+    for vm in &mut reports[0].vms {
+        let (uuid, engine) = (vm.spec.name.clone(), Some(decant_api::MigrationEngine::Decant));
+        let settings = decant_api::DomainSettings { uuid, engine, why: None };
+        vm.spec = settings.into_spec(&vm.spec.name, vm.spec.memory_mib).with_memory_layout(layout);
+    }
+    reports.iter_mut().for_each(|report| report.vmms.push(decant_api::LIBVIRT.into()));
+}
+
+#[test]
+fn each_size_of_huge_page_is_counted_apart_on_each_node() {
+    let pages = |page_kib, node, mib| HugePages { page_kib, nodes: [node].into(), mib };
+    let (intent, mut reports) = fleet(&[(99, &[8, 8]), (99, &[]), (99, &[]), (99, &[])]);
+    lay_out(&mut reports, &MemoryLayout { huge: vec![pages(4096, 1, 8)], unplugged_mib: 0 });
+    let pools =
+        [vec![], vec![pages(2048, 1, 90)], vec![pages(4096, 0, 90)], vec![pages(4096, 1, 12)]];
+    for (report, pools) in reports.iter_mut().zip(pools) {
+        report.memory_pools =
+            Some(decant_api::agent::MemoryPools { ordinary_mib: 9, huge_mib: 90 });
+        report.huge_pools = pools;
+    }
+    let mut simulator = at_rest((intent, reports));
+    let reason = simulator.drain_a().unwrap_err();
+    assert!(
+        reason.contains("`d` has room for 4 MiB in huge pages of 4 MiB on NUMA node 1, not 8"),
+        "{reason}"
+    );
+    assert_eq!(simulator.hosts_of_vms("a"), "ad");
+}
+
+#[test]
+fn memory_that_is_unplugged_takes_no_room() {
+    let (intent, mut reports) = fleet(&[(9, &[8, 8]), (4, &[])]);
+    lay_out(&mut reports, &MemoryLayout { huge: Vec::new(), unplugged_mib: 6 });
+    let mut simulator = at_rest((intent, reports));
+    assert_eq!(simulator.fleet.host("a").unwrap().used_mib, 4);
+    assert_eq!(simulator.drain_a(), Ok("bb".into()));
 }
 
 #[test]

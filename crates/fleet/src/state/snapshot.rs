@@ -95,6 +95,7 @@ impl Fleet {
             let rules = self.rules.get(rules::key_of(spec));
             let mut vm = planner::Vm::new(spec, mobility, rules);
             if let Some(compute) = host.compute.as_ref().filter(|_| is_novas(spec)) {
+                vm.unbind_memory();
                 (vm.is_novas, vm.refusal) = (true, compute.refusal(spec, rules).map(Into::into));
                 if vm.mobility == Mobility::Movable && vm.refusal.is_some() {
                     vm.mobility = Mobility::Refused;

@@ -469,7 +469,10 @@ impl Fleet {
                 let engine = why.is_none().then_some(MigrationEngine::Decant);
                 let uuid = spec.domain().expect("it is Nova's").uuid;
                 let domain = DomainSettings { uuid, engine, why };
-                *spec = domain.into_spec(&spec.name, spec.memory_mib).with_pause(spec.is_paused());
+                *spec = domain
+                    .into_spec(&spec.name, spec.memory_mib)
+                    .with_pause(spec.is_paused())
+                    .with_memory_layout(&spec.memory_layout());
             }
         }
     }

@@ -238,6 +238,7 @@ impl HostRecord {
             || report.definitions.is_some()
             || report.watermark.busy != last.watermark.busy
             || report.memory_pools != last.memory_pools
+            || report.huge_pools != last.huge_pools
             || report.untidy != last.untidy
             || report.never_ran != last.never_ran
             || report.doubts != last.doubts
@@ -282,7 +283,7 @@ impl HostRecord {
     }
 
     fn count_live(&mut self) {
-        let mib = self.live_copies().map(|vm| vm.spec.memory_mib).sum();
+        let mib = self.live_copies().map(|vm| vm.spec.booked_mib()).sum();
         self.live = (self.live_copies().count(), mib);
     }
 
@@ -323,7 +324,7 @@ impl HostRecord {
     /// The memory of the host's [occupants](Self::occupants).
     pub fn used_mib(&self) -> u64 {
         let unreported = self.expected.iter().filter(|spec| self.live_copy(&spec.name).is_none());
-        self.live.1 + unreported.map(|spec| spec.memory_mib).sum::<u64>()
+        self.live.1 + unreported.map(VmSpec::booked_mib).sum::<u64>()
     }
 
     pub fn live_copies(&self) -> impl Iterator<Item = &Vm> {

@@ -30,6 +30,8 @@ const MAX_MILESTONES: usize = 16;
 const MAX_ITEMS: usize = 256;
 /// A host's traits, with a bridge and a device for each VLAN; or the names in its domains' needs.
 const MAX_TRAITS: usize = 16_384;
+/// QEMU has at most 128 NUMA cells and 256 DIMMs.
+const MAX_HUGE_KINDS: usize = 384;
 const MAX_STREAMS: usize = 1024;
 
 /// What is wrong with a report, or with a VM in it.
@@ -93,6 +95,7 @@ pub(in crate::state) fn validate(
         engine_refusals,
         steps,
         seeds,
+        huge_pools,
         ..
     } = &mut delta.report;
     steps
@@ -100,6 +103,8 @@ pub(in crate::state) fn validate(
         .flat_map(|steps| &mut steps.latest)
         .for_each(|run| bound_lines(&mut run.last_lines));
     seeds.iter_mut().try_for_each(bound_seeds)?;
+    huge_pools.retain(|pool| pool.nodes.len() <= 1);
+    huge_pools.truncate(MAX_ITEMS);
     untidy.truncate(MAX_VMS);
     never_ran.truncate(MAX_MIGRATIONS);
     doubts.truncate(MAX_VMS);
@@ -199,7 +204,9 @@ fn depth(value: &Value) -> usize {
 fn check_spec(spec: &VmSpec) -> Result<(), ReportError> {
     check_names(spec.uuid().map(String::from).as_ref())?;
     check_names([&spec.name, &spec.vmm].into_iter().chain(&spec.anti_affinity_group))?;
-    if spec.memory_mib > MAX_MIB {
+    if spec.memory_layout().huge.len() > MAX_HUGE_KINDS {
+        Err(ReportError::TooMany(MAX_HUGE_KINDS, "kinds of huge pages for one VM"))
+    } else if spec.memory_mib > MAX_MIB {
         Err(ReportError::TooBig(spec.memory_mib))
     } else if !spec.settings.is_null() && spec.settings.to_string().len() > MAX_SPEC_BYTES {
         Err(ReportError::LongSpec(spec.name.clone()))

@@ -105,6 +105,7 @@ impl Script {
             watermark: Watermark::default(),
             capacity_mib: 10,
             memory_pools: None,
+            huge_pools: Vec::new(),
             stream_port: 1,
             highest_epoch: 0,
             features: vec![decant_api::stream::STREAM_FEATURE.into()],
