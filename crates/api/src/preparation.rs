@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::rollout::StartRollout;
+pub use crate::seeds::Terms;
 
 /// Starts a preparation, or adds to the one under way and changes its terms.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,23 +26,6 @@ pub enum PreparationGoal {
     Drain(String),
     /// This rollout, in place of any that is being prepared. Its seeds are kept where they can be.
     Rollout(Box<StartRollout>),
-}
-
-/// A preparation's limits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct Terms {
-    /// The most bytes a second that a host sends for seeds. While a rollout has hosts out, as many seeds
-    /// may go at full speed, unless it limits the racks' uplinks.
-    pub bandwidth: u64,
-    /// The seeds are removed so long after the request, unless a rollout is using them.
-    pub keep_ms: u64,
-}
-
-impl Default for Terms {
-    fn default() -> Self {
-        Self { bandwidth: 625_000_000, keep_ms: 24 * 3_600_000 }
-    }
 }
 
 /// The latest preparation. Times are in milliseconds since 1970.

@@ -434,7 +434,7 @@ pub struct DryRun {
     pub patch_ms: u64,
     /// Local disks are first copied ahead on these terms. With `null`, the seeds count as they are now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub preparation: Option<crate::preparation::Terms>,
+    pub preparation: Option<crate::seeds::Terms>,
 }
 
 /// How a rollout would go if nothing failed, and every VM's memory and local disks crossed the link once.

@@ -35,6 +35,23 @@ pub struct SeedOrder {
     pub keep_s: u64,
 }
 
+/// The limits on which a controller has disks [copied ahead](crate::preparation).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Terms {
+    /// The most bytes a second that a host sends for seeds. While a rollout has hosts out, as many seeds
+    /// may go at full speed, unless it limits the racks' uplinks.
+    pub bandwidth: u64,
+    /// The seeds are removed so long after the request, unless a rollout is using them.
+    pub keep_ms: u64,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        Self { bandwidth: 625_000_000, keep_ms: 24 * 3_600_000 }
+    }
+}
+
 /// Tells the source to start.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OutgoingSeed {

@@ -28,6 +28,7 @@ mod suitability;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod turn;
 mod uplinks;
 mod waves;
 
@@ -39,7 +40,7 @@ use rustc_hash::FxHashSet;
 
 pub use blockers::why_pinned;
 use capacity::{Assignment, CapacityTable, Fit, VmToPlace};
-pub use itinerary::{Itinerary, Leg, Turn, plan_drains};
+pub use itinerary::{Itinerary, plan_drains};
 pub use occupancy::{Key, Mobility, Occupancy, Vm};
 pub use preview::preview;
 pub use rates::{PathRates, Reading, rates_differ};
@@ -49,6 +50,7 @@ pub use snapshot::{
     Snapshot, Transfer, Trust, fall_back,
 };
 use suitability::{Strictness, Unsuitable};
+pub use turn::{Leg, Turn};
 pub use waves::{Pace, plan_rollout};
 
 /// How many moves leave one host at once on full-speed paths. The agent gives its link to the

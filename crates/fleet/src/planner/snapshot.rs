@@ -10,8 +10,8 @@ use decant_api::traits::{FreeDisk, Names, TraitKind};
 use decant_api::{MigrationEngine, Postcopy, VmSpec};
 
 use super::PathRates;
-use super::itinerary::Turn;
 use super::occupancy::{Key, Occupancy, Vm};
+use super::turn::Turn;
 
 /// The fleet at one moment.
 #[derive(Clone, Debug)]

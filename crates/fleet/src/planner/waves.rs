@@ -17,8 +17,9 @@ use std::collections::HashSet;
 use rustc_hash::FxHashMap;
 
 use super::capacity::{CapacityTable, VmToPlace};
-use super::itinerary::{Itinerary, Mending, Turn, Waiting};
+use super::itinerary::{Itinerary, Mending, Waiting};
 use super::starts::UNMEASURED_RATE;
+use super::turn::Turn;
 use super::{Key, Mobility, Occupancy, Patch, Reservation, Service, Snapshot, Trust, Vm};
 
 /// A wave costs a pass over all hosts. Beyond this many waves times hosts, turns are planned only as

@@ -8,8 +8,7 @@ use decant_api::{
 };
 
 use super::agent::Agent;
-use super::links::{Flow, Links, Work};
-use super::seeds::{DiskCosts, Seeding};
+use super::links::{DiskCosts, Flow, Links, Seeding, Work};
 use crate::state::{Intent, ordered};
 
 /// A source reports its moves' progress this often.

@@ -20,6 +20,27 @@ pub struct Work {
     pub postcopy_bytes: u64,
 }
 
+/// What copying local disks costs.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskCosts {
+    /// The time that a byte of a disk takes, over the link's own time for it.
+    pub ratio: f64,
+    /// The share of a disk's data that a move still sends to a fresh seed.
+    pub stale_share: f64,
+}
+
+impl Default for DiskCosts {
+    fn default() -> Self {
+        Self { ratio: 1.0, stale_share: 0.0 }
+    }
+}
+
+/// A seed that is being copied.
+pub(super) struct Seeding {
+    pub vm: String,
+    pub flow: Flow,
+}
+
 /// One migration's bytes. Hosts go by their indices.
 #[derive(Debug, Default)]
 pub(super) struct Flow {

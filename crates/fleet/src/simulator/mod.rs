@@ -44,8 +44,7 @@ use crate::state::{self, Fleet, Intent, Order, Repair};
 use agent::{Agent, Message};
 pub use forecast::{forecast, forecast_with};
 use hosts::Hosts;
-pub use links::Work;
-pub use seeds::DiskCosts;
+pub use links::{DiskCosts, Work};
 
 /// When nothing changes, the fleet is given a step this often, or after this many short ticks.
 const IDLE_STEP_MS: u64 = 5_000;

@@ -5,28 +5,7 @@ use decant_api::{Failure, FailureKind, VmOutcome};
 
 use super::agent::Agent;
 use super::hosts::Hosts;
-use super::links::Flow;
-
-/// What copying local disks costs.
-#[derive(Clone, Copy, Debug)]
-pub struct DiskCosts {
-    /// The time that a byte of a disk takes, over the link's own time for it.
-    pub ratio: f64,
-    /// The share of a disk's data that a move still sends to a fresh seed.
-    pub stale_share: f64,
-}
-
-impl Default for DiskCosts {
-    fn default() -> Self {
-        Self { ratio: 1.0, stale_share: 0.0 }
-    }
-}
-
-/// A seed that is being copied.
-pub(super) struct Seeding {
-    vm: String,
-    pub flow: Flow,
-}
+use super::links::{DiskCosts, Flow, Seeding};
 
 impl Agent {
     fn disk_bytes(&self, vm: &str) -> u64 {
