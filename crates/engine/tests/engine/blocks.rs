@@ -500,3 +500,21 @@ fn a_moves_flow_counts_as_its_bytes_and_ends_with_it() {
     has_ended.raise();
     may_finish.raise();
 }
+
+#[test]
+fn revoking_the_source_ends_its_flow_and_the_pass_gives_up() {
+    let hosts = Hosts::new();
+    let pair = hosts.pair(Postcopy::Auto, None);
+    let copying = Copying::on(pair, &[noise(1, MIB)], &[vec![0; MIB]]);
+    let (flow, once) = (copying.open(), Flag::default());
+    let watched = flow.clone();
+    copying.disks[0].before(move |_| {
+        if once.raise() {
+            hosts.revoke("a");
+        }
+        until("the session has ended", || watched.progress().reconnections > 0);
+        Ok(())
+    });
+    copying.copies[0].before(|call| panic!("it was asked to {call}"));
+    assert!(matches!(flow.pass(&copying.all(), Manner::OntoZeros), Err(FlowError::Connection(_))));
+}

@@ -132,7 +132,7 @@ pub fn run(
     // write to a closed socket.
     thread.run(move || job.seat.run(job.clone()));
 
-    let now = Instant::now();
+    let (now, done_bytes) = (Instant::now(), flow.progress.lock().done_bytes);
     let mut session = Session {
         flow,
         workers,
@@ -146,7 +146,7 @@ pub fn run(
         next_reading: now,
         yields_until: now,
         delivered: (0, now),
-        done_bytes: 0,
+        done_bytes,
         has_unread: true,
         is_flushing: false,
     };
@@ -358,11 +358,14 @@ impl Session<'_> {
         if !awaits_answer {
             self.stuck.on_progress();
         }
-        let done_bytes = self.flow.progress.lock().done_bytes;
-        if !(awaits_answer || self.workers.is_reading())
-            || std::mem::replace(&mut self.done_bytes, done_bytes) != done_bytes
-        {
+        if !(awaits_answer || self.workers.is_reading()) {
             self.unanswered.on_progress();
+        }
+        // A batch that the copy has already is settled with no acknowledgement.
+        let done_bytes = self.flow.progress.lock().done_bytes;
+        if std::mem::replace(&mut self.done_bytes, done_bytes) != done_bytes {
+            self.unanswered.on_progress();
+            self.timers.failing_since = None;
         }
         if self.stuck.idle() > TICK && now >= self.delivered.1 {
             let delivered = self.workers.senders.iter().map(|it| it.traffic().delivered).sum();
