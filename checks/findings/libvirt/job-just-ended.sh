@@ -4,7 +4,7 @@
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b; boot a web "$(disk /srv/vms/web.qcow2)"; fleet a b; await 30 listed web || fail "web is not listed"
 v a blockcopy web vda /srv/vms/copy.qcow2 --transient-job --wait >/dev/null || fail "the block job"
-await 30 eval 'decant host drain a --dry-run 2>&1 | grep -q "block job"' || fail "the job is not reported"
+await 30 eval 'decant vm list --json | grep -q "block job"' || fail "the job is not reported"
 kill -STOP "${AGENT[a]}"
 v a blockjob web vda --abort || fail "the job does not end"
 decant vm migrate web --to b >"$W/outcome" 2>&1 & order=$!

@@ -267,6 +267,7 @@ impl Survey {
             tracing::warn!(vm = domain.name, %error, "cannot clear up after a seeding yet");
         }
         let facts = DomainXml::parse(&xml).and_then(|it| {
+            self.libvirt.remember_bridges(&it);
             Ok((it.memory_mib()?, it.cloud(), Demands::of(&it), it.lacks_free_page_reporting()))
         });
         let (memory_mib, cloud, demands, lacks_free_page_reporting) = match facts {

@@ -12,6 +12,7 @@ use crate::{Connection, DomainXml, Error};
 
 const GET_VERSION: Procedure = Procedure::remote(4);
 const GET_CAPABILITIES: Procedure = Procedure::remote(7);
+const NUM_OF_NETWORKS: Procedure = Procedure::remote(52);
 const BASELINE_CPU: Procedure = Procedure::remote(162);
 const GET_DOMAIN_CAPABILITIES: Procedure = Procedure::remote(342);
 
@@ -27,8 +28,8 @@ pub struct Emulator {
 /// The CPU that a running KVM guest sees.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GuestCpu {
-    /// All that its host has.
-    Passthrough,
+    /// All that its host has, but for these features.
+    Passthrough(BTreeSet<String>),
     /// A model with features added or taken away, as this `<cpu>` element says.
     Described(String),
 }
@@ -38,7 +39,9 @@ impl DomainXml<'_> {
     pub fn guest_cpu(&self) -> Option<GuestCpu> {
         let cpu = self.all("cpu").next().filter(|_| self.uses_kvm())?;
         match cpu.attribute("mode") {
-            Some("host-passthrough" | "maximum") => Some(GuestCpu::Passthrough),
+            Some("host-passthrough" | "maximum") => {
+                Some(GuestCpu::Passthrough(features_of(cpu, "disable")))
+            }
             _ => description(cpu).map(GuestCpu::Described),
         }
     }
@@ -49,6 +52,11 @@ impl Connection {
     pub fn qemu_version(&mut self) -> Result<[u16; 3], Error> {
         let version = Decoder::new(&self.call(GET_VERSION, Encoder::default())?).u64()?;
         Ok([1_000_000, 1000, 1].map(|unit| (version / unit % 1000) as u16))
+    }
+
+    /// Has libvirt start its networks. Under the modular daemons it does so only at the first call about them.
+    pub fn wake_networks(&mut self) -> Result<(), Error> {
+        self.call(NUM_OF_NETWORKS, Encoder::default()).map(drop)
     }
 
     /// The default QEMU, if there is one.
@@ -103,10 +111,13 @@ fn description(cpu: Node<'_, '_>) -> Option<String> {
 }
 
 fn features_in(cpu: &str, policy: &str) -> Result<BTreeSet<String>, Error> {
-    let document = parse_document(cpu, "cpu")?;
-    let features = document.root_element().children().filter(|it| is_named(*it, "feature"));
+    Ok(features_of(parse_document(cpu, "cpu")?.root_element(), policy))
+}
+
+fn features_of(cpu: Node<'_, '_>, policy: &str) -> BTreeSet<String> {
+    let features = cpu.children().filter(|it| is_named(*it, "feature"));
     let features = features.filter(|it| it.attribute("policy").unwrap_or("require") == policy);
-    Ok(features.filter_map(|it| Some(it.attribute("name")?.into())).collect())
+    features.filter_map(|it| Some(it.attribute("name")?.into())).collect()
 }
 
 #[cfg(test)]
@@ -123,7 +134,8 @@ mod tests {
         let kept = "<model>Haswell</model><feature policy='disable' name='rtm'/>";
         let custom = format!("<cpu mode='custom'><topology sockets='1'/>{kept}</cpu>");
         assert_eq!(cpu_of("kvm", &custom), Some(GuestCpu::Described(format!("<cpu>{kept}</cpu>"))));
-        assert_eq!(cpu_of("kvm", "<cpu mode='host-passthrough'/>"), Some(GuestCpu::Passthrough));
+        let passed = format!("<cpu mode='host-passthrough'>{kept}</cpu>");
+        assert_eq!(cpu_of("kvm", &passed), Some(GuestCpu::Passthrough(["rtm".into()].into())));
         assert_eq!(cpu_of("kvm", "<cpu mode='host-model'/>"), None);
         assert_eq!(cpu_of("qemu", &custom), None);
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
 use decant_libvirt::{Connection, Domain, Error};
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, StatVfsMountFlags, access, statvfs};
 use rustix::io::Errno;
 
 use crate::carrier::selinux;
@@ -47,9 +47,9 @@ impl Confinement {
         })
     }
 
-    /// Other hosts need no writable `/usr`.
+    /// Other hosts need no writable `/usr`, unless their `/var` is `noexec`.
     pub(crate) fn library(self) -> &'static str {
-        LIBRARIES[usize::from(self != Self::None)]
+        LIBRARIES[usize::from(self != Self::None || is_noexec(ALIGN_LIBRARY))]
     }
 
     /// The directory from which QEMU may load a library.
@@ -64,6 +64,12 @@ impl Confinement {
         if places.find(|it| *it != Err(Errno::NOENT)) == Some(Err(Errno::ROFS)) {
             return Err(format!(
                 "the agent cannot write {}; mount a writable directory there",
+                self.library()
+            ));
+        }
+        if is_noexec(self.library()) {
+            return Err(format!(
+                "QEMU cannot load {}, since that is on a `noexec` mount",
                 self.library()
             ));
         }
@@ -99,6 +105,12 @@ impl Confinement {
         fs::create_dir_all(directory)?;
         fs::set_permissions(directory, fs::Permissions::from_mode(0o1733))
     }
+}
+
+/// Whether a file that is made at this path could not be mapped as code.
+fn is_noexec(path: &str) -> bool {
+    let mount = Path::new(path).ancestors().find_map(|place| statvfs(place).ok());
+    mount.is_some_and(|mount| mount.f_flag.contains(StatVfsMountFlags::NOEXEC))
 }
 
 impl fmt::Display for Confinement {

@@ -100,6 +100,8 @@ struct Capabilities {
 
 impl Capabilities {
     fn read(libvirt: &mut Connection) -> Self {
+        // A libvirt may have no driver for them.
+        _ = libvirt.wake_networks();
         let host_model = libvirt.host_model().ok().flatten();
         let mut cpu = host_model.and_then(|it| libvirt.cpu_features(&it).ok());
         cpu.iter_mut().for_each(|features| features.retain(|it| is_comparable(it)));
@@ -114,7 +116,11 @@ impl Capabilities {
     /// Only features that this host lists too, so that no host like it is ruled out.
     fn features_of(&mut self, libvirt: &mut Connection, cpu: &GuestCpu) -> Option<Names> {
         let own = self.cpu.as_ref()?;
-        let GuestCpu::Described(xml) = cpu else { return Some(own.clone()) };
+        let xml = match cpu {
+            GuestCpu::Passthrough(disabled) if disabled.is_empty() => return Some(own.clone()),
+            GuestCpu::Passthrough(disabled) => return Some(Names::new(&**own - disabled)),
+            GuestCpu::Described(xml) => xml,
+        };
         let expand = || Names::new(&libvirt.cpu_features(xml).unwrap_or_default() & own);
         Some(self.guest_cpus.entry(xml.clone()).or_insert_with(expand).clone())
     }

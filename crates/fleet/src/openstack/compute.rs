@@ -91,10 +91,11 @@ impl Nova {
         let mut servers = self.list_servers_at(host).await?;
         let mut latecomers = Vec::new();
         for id in expected.iter().filter(|&id| servers.iter().all(|it| it.id != *id)) {
-            let Some(server) = self.server(id).await? else { continue };
+            let Some(record) = self.record(id).await? else { continue };
+            let server = server(&record)?;
             if server.host == host
                 || server.is_unconfirmed()
-                || server.is_being_placed()
+                || server.is_being_placed() && self.is_recent(&record)
                 || server.task.is_some() && self.servers_with_no_destination().await?.contains(id)
             {
                 latecomers.push(server);
@@ -135,12 +136,16 @@ impl Nova {
     }
 
     async fn recent_servers(&self, query: &[(&str, &str)]) -> Result<Vec<NovaServer>, Error> {
-        let listed = self.pages(&["servers", "detail"], query, ["servers", "id"]).await?;
-        listed
-            .iter()
-            .filter(|it| !self.is_older(&it["updated"], PLACEMENT_TIMEOUT))
-            .map(server)
-            .collect()
+        let since = humantime::format_rfc3339_seconds(self.0.novas_time() - PLACEMENT_TIMEOUT);
+        let since = since.to_string();
+        let query = [query, &[("changes-since", &since)]].concat();
+        let listed = self.pages(&["servers", "detail"], &query, ["servers", "id"]).await?;
+        listed.iter().filter(|record| self.is_recent(record)).map(server).collect()
+    }
+
+    /// Whether a server's record has changed within the time that its placement may take.
+    fn is_recent(&self, record: &Value) -> bool {
+        !self.is_older(&record["updated"], PLACEMENT_TIMEOUT)
     }
 
     async fn list_servers_at(&self, host: &str) -> Result<Vec<NovaServer>, Error> {
@@ -202,9 +207,13 @@ impl Nova {
 
     /// `None` if Nova has no such server.
     pub async fn server(&self, id: &str) -> Result<Option<NovaServer>, Error> {
+        self.record(id).await?.as_ref().map(server).transpose()
+    }
+
+    async fn record(&self, id: &str) -> Result<Option<Value>, Error> {
         match self.get(&["servers", id], &[]).await {
             Err(error) if error.status() == Some(404) => Ok(None),
-            answer => server(&answer?["server"]).map(Some),
+            answer => Ok(Some(answer?["server"].take())),
         }
     }
 

@@ -61,6 +61,10 @@ pub struct Cloud {
     pub listings: usize,
     /// While this is set, such lists fail.
     pub refuses_listings: bool,
+    /// Whether no server's record has changed for years.
+    pub are_records_old: bool,
+    /// How many servers the lists have had.
+    pub listed_servers: usize,
     pub logins: usize,
     /// Raising this expires every token.
     pub token: usize,
@@ -130,6 +134,7 @@ impl Cloud {
         json!({
             "id": id,
             "status": if moving_to.is_some() { "MIGRATING" } else { status },
+            "updated": self.are_records_old.then_some("2020-01-01T00:00:00Z"),
             "OS-EXT-SRV-ATTR:host": (!host.is_empty()).then(|| format!("{host}.example")),
             "OS-EXT-STS:task_state": moving_to.as_ref().map(|_| "migrating"),
         })
@@ -221,7 +226,11 @@ impl Cloud {
                     .map(|id| self.server(id));
                 let host = query.get("host");
                 match ids.find(|it| host.is_none_or(|host| it["OS-EXT-SRV-ATTR:host"] == *host)) {
+                    Some(_) if self.are_records_old && query.contains_key("changes-since") => {
+                        json!({ "servers": [] })
+                    }
                     Some(server) => {
+                        self.listed_servers += 1;
                         json!({ "servers": [server], "servers_links": [{ "rel": "next" }] })
                     }
                     None => json!({ "servers": [] }),

@@ -326,6 +326,20 @@ async fn a_drain_waits_only_for_the_servers_that_were_being_placed_when_it_began
 }
 
 #[tokio::test]
+async fn a_server_that_is_never_placed_is_awaited_only_for_a_time_and_old_records_are_not_listed() {
+    let (cloud, nova, _directory) = client().await;
+    let stuck = cloud::Server { host: String::new(), status: "BUILD", moving_to: None };
+    cloud.lock().servers = [("stuck".into(), stuck)].into();
+    let expected = nova.servers_being_placed().await.unwrap();
+    assert_eq!(nova.servers_at("c.example", &expected).await.unwrap().len(), 1);
+    cloud.lock().are_records_old = true;
+    assert_eq!(nova.servers_at("c.example", &expected).await.unwrap(), []);
+    cloud.lock().listed_servers = 0;
+    assert!(nova.servers_being_placed().await.unwrap().is_empty());
+    assert_eq!(cloud.lock().listed_servers, 0);
+}
+
+#[tokio::test]
 async fn a_migration_whose_record_names_no_destination_yet_may_be_bound_for_any_host() {
     let (cloud, nova, _directory) = client().await;
     cloud.lock().is_slow = true;

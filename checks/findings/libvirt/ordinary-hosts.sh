@@ -1,0 +1,35 @@
+#!/bin/bash
+# ordinary-hosts.sh CASE: hosts between which `virsh migrate` works. A drain must too.
+#   bridge      the guests' bridge has a name of the site's own, and the destination has been emptied and rebooted
+#   noexec      /var is mounted `noexec`; the engine must still carry the domain
+#   networks    libvirt starts its networks only at the first call about them, as its modular daemons do
+[ "$1" != networks ] || export SUITE=trixie+devices
+# shellcheck source=checks/findings/libvirt/lib/hosts.sh
+. "$(dirname "$0")/lib/hosts.sh"
+host a; host b; CARD=
+make_bridge() { on "$1" sh -c "ip link add $2 type bridge; ip link set $2 up" || fail "no bridge"; }
+case $1 in
+bridge)
+    make_bridge a br-lan; make_bridge b br-lan
+    CARD="<interface type='bridge'><source bridge='br-lan'/><model type='virtio'/></interface>"
+    boot b db "$CARD"; start_agent b
+    await 60 grep -q 'found a domain' "$W/b-agent.log" || fail "db is not found"
+    v b destroy db; v b undefine db; power_off b; power_on b; make_bridge b br-lan ;;
+noexec)
+    on b mount -n -o remount,bind,noexec /var || fail "noexec"
+    # The agent then installs its library in /usr, which is read-only on these hosts.
+    mkdir "$W"/b/{upper,work}
+    on b mount -n -t overlay writable -o "lowerdir=/usr/lib,upperdir=$W/b/upper,workdir=$W/b/work" /usr/lib || fail "no /usr/lib" ;;
+networks)
+    echo "<network><name>lan</name><forward mode='bridge'/><bridge name='br0'/></network>" >"$W/lan.xml"
+    for h in a b; do make_bridge $h br0; v $h net-define "$W/lan.xml" || fail "no network"; done
+    v a net-start lan; echo "socket = '/run/relay.sock'" >>"$W/b/agent.toml"; : >"$W/asleep"
+    daemon b relay python3 "$LIB/relay.py" /run/relay.sock /run/libvirt/libvirt-sock run 52 "$W/asleep" "virsh -q net-start lan"
+    CARD="<interface type='network'><source network='lan'/><model type='virtio'/></interface>" ;;
+esac
+boot a web "$CARD"; fleet a b; await 60 listed web || fail "web is not listed"
+await 30 decant host drain a --dry-run || bug "the dry run fails: $(decant host drain a --dry-run 2>&1)"
+timeout 90 decant host drain a >"$W/drain" 2>&1 || bug "the drain fails: $(tail -n 3 "$W/drain")"
+runs b web && advances b web || bug "web does not run on b"
+decant migration list --json | grep -q '"engine": *"decant"' || bug "the engine has not carried it"
+fine "the host is drained"
