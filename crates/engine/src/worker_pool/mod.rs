@@ -28,6 +28,9 @@ const MAX_HELPERS: usize = 2 * MAX_WORKERS;
 /// How long the pool does without more threads, once the host has refused it one.
 const SPAWN_BACKOFF: Duration = Duration::from_millis(100);
 
+/// How often a session's own thread looks for a task, though nothing has woken it.
+const OWN_THREADS_NAP: Duration = Duration::from_millis(100);
+
 /// What a move's workers do.
 pub trait Job: Send + Sync {
     /// Does the next task, and says whether there was one that could be done.
@@ -166,12 +169,12 @@ impl WorkerPool {
         own_seat: Option<SeatId>,
     ) -> Option<Task> {
         state.sleepers.push(Sleeper { thread: this.clone(), own_seat });
-        let mut woken = state.assign();
-        woken.retain(|thread| thread.id() != this.id());
-        if !woken.is_empty() {
-            MutexGuard::unlocked(state, || woken.iter().for_each(Thread::unpark));
-        }
         loop {
+            let mut woken = state.assign();
+            woken.retain(|thread| thread.id() != this.id());
+            if !woken.is_empty() {
+                MutexGuard::unlocked(state, || woken.iter().for_each(Thread::unpark));
+            }
             if let Some(place) = state.assigned.iter().position(|&(id, _)| id == this.id()) {
                 return Some(state.assigned.swap_remove(place).1);
             }
@@ -184,7 +187,11 @@ impl WorkerPool {
                 state.helpers -= usize::from(own_seat.is_none());
                 return None;
             }
-            MutexGuard::unlocked(state, thread::park);
+            // No task may end while a trickle comes due, if the other move's workers are all stuck.
+            MutexGuard::unlocked(state, || match own_seat {
+                Some(_) => thread::park_timeout(OWN_THREADS_NAP),
+                None => thread::park(),
+            });
         }
     }
 
@@ -225,7 +232,7 @@ impl State {
             let next = roster.next(|id| sleeper_for(id).is_some(), now);
             let Some((seat, place)) = next.zip(next.and_then(sleeper_for)) else { return woken };
             let Sleeper { thread, .. } = sleepers.remove(place);
-            let (epoch, job) = (roster.begin_task(seat), sessions[&seat].job.clone());
+            let (epoch, job) = (roster.begin_task(seat, now), sessions[&seat].job.clone());
             assigned.push((thread.id(), Task { seat, epoch, job }));
             woken.push(thread);
         }

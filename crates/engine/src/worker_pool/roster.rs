@@ -5,7 +5,8 @@
 //! in this order:
 //!
 //! 1. Every worker of a move whose guest waits for pages, whatever the budget.
-//! 2. One worker of each other move, so that no move stands still and no slow path idles.
+//! 2. One worker of each other move, so that no move stands still and no slow path idles. But while one that
+//!    is converging lacks cores, each gets only a task now and then.
 //! 3. Within the budget, those of moves that are converging, and then of the oldest.
 //!
 //! A domain's pause is a long chain of wake-ups among the agents, libvirtd and QEMU, and each would wait
@@ -13,7 +14,7 @@
 //! journal/cores-for-the-pause.md.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use decant_protocol::cast::{floor, narrow};
 
@@ -35,6 +36,10 @@ const SLIVER: f64 = 0.25;
 
 /// While cores are idle, the budget is up to this much above them.
 const SURPLUS: f64 = 1.0;
+
+/// How often a move gets a task beside one that is converging and lacks cores. That guest's rounds shrink by
+/// what its move sends beyond its writes, so each core that it loses costs it rounds.
+const TRICKLE: Duration = Duration::from_millis(20);
 
 /// Seats are numbered in the order of their moves' starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +73,7 @@ struct Seat {
     /// How many of those are in a long task, for which the link must not wait.
     aside: usize,
     has_yielded: bool,
+    last_task: Option<Instant>,
 }
 
 impl Seat {
@@ -154,9 +160,9 @@ impl Roster {
     }
 
     /// Gives a core to one of the seat's workers.
-    pub fn begin_task(&mut self, id: SeatId) -> Epoch {
+    pub fn begin_task(&mut self, id: SeatId, now: Instant) -> Epoch {
         let seat = self.seat(id);
-        seat.running += 1;
+        (seat.running, seat.last_task) = (seat.running + 1, Some(now));
         seat.epoch
     }
 
@@ -186,13 +192,19 @@ impl Roster {
     pub fn next(&self, have_thread: impl Fn(SeatId) -> bool, now: Instant) -> Option<SeatId> {
         let running = self.running();
         let is_claimed = self.claims.iter().any(|&until| now < until);
+        let is_hungry = |seat: &Seat| seat.rank == Rank::Converging && seat.unserved() > 0;
+        let must_trickle = self.seats.values().any(is_hungry);
+        let is_owed_one = |seat: &Seat| {
+            let is_early = seat.last_task.is_some_and(|last| now < last + TRICKLE);
+            seat.running == 0 && !(must_trickle && seat.rank > Rank::Converging && is_early)
+        };
         let may_run = |seat: &Seat| match seat.rank {
             Rank::Paused => true,
             rank if is_claimed => running < self.limit(rank).min(self.cores.div_ceil(2)),
-            rank => seat.running == 0 || running < self.limit(rank),
+            rank => is_owed_one(seat) || running < self.limit(rank),
         };
         let seats = self.seats.iter().filter(|(_, seat)| seat.unserved() > 0 && may_run(seat));
-        let order = |&(&id, seat): &(&SeatId, &Seat)| (seat.running > 0, seat.rank, id);
+        let order = |&(&id, seat): &(&SeatId, &Seat)| (!is_owed_one(seat), seat.rank, id);
         seats.filter(|&(&id, _)| have_thread(id)).min_by_key(order).map(|(&id, _)| id)
     }
 
@@ -237,8 +249,6 @@ pub struct Supply {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// A roster whose moves, of these ranks, each have 16 workers awake.
@@ -255,7 +265,7 @@ mod tests {
     /// Gives out every core that it may, and says how many each move then has.
     fn shares(roster: &mut Roster, now: Instant) -> Vec<usize> {
         while let Some(id) = roster.next(|_| true, now) {
-            roster.begin_task(id);
+            roster.begin_task(id, now);
         }
         roster.seats.values().map(|seat| seat.running).collect()
     }
@@ -269,6 +279,23 @@ mod tests {
         assert_eq!(of(8, [Ahead, Copying, Copying]), [1, 6, 1]);
         assert_eq!(of(2, [Copying, Copying, Copying]), [1, 1, 1]);
         assert_eq!(of(8, [Copying, Copying, Paused]), [1, 1, 16]);
+    }
+
+    #[test]
+    fn a_converging_move_that_lacks_cores_leaves_the_others_a_trickle() {
+        let ((mut roster, seats), start) =
+            (hungry(8, [Rank::Copying, Rank::Converging, Rank::Copying]), Instant::now());
+        let mut shares_at = |now| {
+            for id in seats {
+                while roster.seats[&id].running > 0 {
+                    roster.end_task(id, Epoch::default(), true);
+                }
+            }
+            shares(&mut roster, now)
+        };
+        assert_eq!(shares_at(start), [1, 6, 1]);
+        assert_eq!(shares_at(start + TRICKLE / 2), [0, 8, 0]);
+        assert_eq!(shares_at(start + TRICKLE), [1, 6, 1]);
     }
 
     #[test]
@@ -325,7 +352,7 @@ mod tests {
             let mut roster = Roster::new(8);
             let id = roster.open(Rank::Copying);
             roster.wake(id, 1);
-            let epoch = roster.begin_task(id);
+            let epoch = roster.begin_task(id, Instant::now());
             if is_woken {
                 roster.wake(id, 1);
             }
