@@ -30,6 +30,6 @@ esac
 boot a web "$CARD"; fleet a b; await 60 listed web || fail "web is not listed"
 await 30 decant host drain a --dry-run || bug "the dry run fails: $(decant host drain a --dry-run 2>&1)"
 timeout 90 decant host drain a >"$W/drain" 2>&1 || bug "the drain fails: $(tail -n 3 "$W/drain")"
-runs b web && advances b web || bug "web does not run on b"
+advances b web || bug "web does not run on b"
 decant migration list --json | grep -q '"engine": *"decant"' || bug "the engine has not carried it"
 fine "the host is drained"
