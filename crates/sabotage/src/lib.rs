@@ -80,7 +80,7 @@ pub enum Sabotage {
     RemnantPassesForZeros,
     /// Page tables track a domain that needs QEMU's own dirty log, and no sample of pages is compared.
     QemuLogUnused,
-    /// QEMU's own dirty log never has one page in eight.
+    /// QEMU's own dirty log never has a page with an even number.
     LogMissesPages,
     /// What a vhost-user backend writes after the pause is not sent.
     LateRequestsIgnored,

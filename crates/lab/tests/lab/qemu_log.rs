@@ -60,7 +60,7 @@ fn a_planted_miss_in_the_log_is_caught_and_the_domain_then_goes_by_qemus_stream(
 
         let has_cause = |said: String| {
             ensure!(
-                said.contains("by libvirt") && said.contains("dirty log has missed writes"),
+                said.contains("libvirt, because") && said.contains("dirty log has missed writes"),
                 "{said}"
             );
             Ok(())

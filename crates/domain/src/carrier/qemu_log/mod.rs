@@ -242,7 +242,7 @@ impl QemuLog {
     fn read(&self, command: Command, addresses: Range<u64>) -> io::Result<Vec<u64>> {
         let mut words = self.ask(command, addresses.clone())?;
         if Sabotage::LogMissesPages.is_on() {
-            words.iter_mut().for_each(|word| *word &= 0xfefe_fefe_fefe_fefe);
+            words.iter_mut().for_each(|word| *word &= 0xaaaa_aaaa_aaaa_aaaa);
         }
         for marked in self.marked.lock().iter() {
             let (start, end) = (marked.start.max(addresses.start), marked.end.min(addresses.end));
