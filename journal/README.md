@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [vhost-net](vhost-net.md): a check on pages that no vCPU wrote, and a guest that seemed not to boot.
 - [RAM that we did not allocate](regions.md): regions, anonymous memory, balloons, huge pages and KSM.
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
+- [QEMU's own dirty log](qemus-dirty-log.md): a library in a running QEMU, its three guards, and which domains use it.
 - [Any connection will do](failover.md): failover, lack of progress, and a held copy that still serves.
 - [A timeout closes nothing](stalled-connections.md): stalled connections, probation, and two cases that we waved through.
 - [Silence pauses a postcopy](silence-pauses-a-postcopy.md): only evidence ends one, and who keeps the time.

@@ -1,0 +1,51 @@
+# QEMU's own dirty log, as a second tracker
+
+## The problem
+
+The engine finds writes in QEMU's page tables. Those miss a vhost-user backend's writes and some of [a nested guest's](bug-w9-nested-guests.md), and cannot protect less than a huge page.
+So the biggest guests went by QEMU's stream, or on 2 MiB pages had 512 pages sent for each write. A study counted up to 8,514 wrong pages with a backend, and none with QEMU's log.
+
+| option | why not, or why |
+| --- | --- |
+| Compare digests of all RAM after the pause | 33 to 64 CPU-s at 256 GiB |
+| Protect the backend's mapping too | It means tracing a process that many guests share, and misses DMA. |
+| KVM's log, by its descriptor | It lacks QEMU's own writes, and the backends'. |
+| **QEMU's log, by a library** | It has all of them, by 4 KiB. It calls 16 internals, which are no stable interface. |
+
+## Loading the library
+
+The study's loader waited under `ptrace` for `dlopen` to return, and so could not outlive its own death. Ours points a thread at `dlopen`, with [the injector's signal frame](injection.md) as its return address, and lets go at once.
+So the path that a crash takes is the only path. It costs the result of `dlopen`: the agent only sees that the library's thread does not appear.
+
+`dlopen` takes glibc's locks, so not every sleeping thread will do. One that waits in a `QemuEvent` shows a futex that is not private, with all bits set, which glibc never uses.
+
+The prototype shared memory with the agent. A socket is as quick at 32 KiB a GiB, cannot be truncated under the agent, and closes when the agent dies, which is how the log stops.
+
+## What the prototype would have got wrong
+
+These come from reading QEMU 7.2, 10.0 and its development branch.
+
+- **It synced once for each range.** `memory_region_snapshot_and_clear_dirty` fetches KVM's log for the whole region each time, so a GiB at a time would have been quadratic. Now one call syncs, and each GiB is read and protected under a hold of its own.
+  The sync itself cannot be cut: KVM gives a whole slot's log at once.
+- **Each peek protected every dirty page again,** which costs the guest a fault for each. QEMU exports no read that leaves KVM alone. But it tells KVM only of a region that is mapped, so a peek passes a twin that has nothing but the block.
+  Pages are then protected chunk by chunk just before they are read, as by page tables.
+- **Its flag was `calc-dirty-rate`'s,** whose end switched the log off. The migration's flag has the opposite hazard: an agent that wakes from a freeze could take bits from `virsh migrate`, or stop its log. The library asks under the lock whether QEMU is migrating.
+- **The log has no discards.** A page that the balloon frees would stay as it was on the destination. That harms no guest, but the sample would take it for a miss. So the library forbids discards while the log is on, as VFIO does.
+- **An emulated vCPU can race a read of the log,** and keep a TLB entry that writes unnoted until the next read. So under TCG each scan reads twice, and keeps what the second finds.
+
+## The guards
+
+**The rehearsal** takes 0.1 s, once for each program. Its guest is one instruction, so KVM's part is tried too. It cannot try a backend.
+
+**The sample** is asked for once precopy's last batch is acknowledged, and comes back while the link drains. The source reads its own 1,024 pages in the pause, and asks the log only about those that differ.
+It finds a log that is broken, and not one that loses a few pages: in the lab, a log that dropped one bit in eight showed in 6 pages of 1,017. The source could have kept the checksums of what it sent, and needed no peer. Asking the destination also checks the pages' way there.
+
+**A doubt** sends a domain that needs the log by QEMU's stream. That is right if the fault is ours. If it is a backend's, the stream reads the same log, and has no sample.
+A domain on 2 MiB pages goes back to page tables instead, which moved it before, and are exact.
+
+A source learns only at the handshake that its destination is 0.3.0, which compares no sample. So a nested guest's first move there fails, before any page. To know sooner would take a call that 0.3.0 does not have.
+
+## Pages of 1 GiB
+
+A fault on one fetches nothing. Such a guest finishes in precopy, so the push is on its way, and a fetch would also ask for the clean pages. If only the destination has such pages, by its default size, a load that touches RAM times the pause out, and the guest stays.
+
