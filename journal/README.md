@@ -64,6 +64,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The agent's memory](agent-memory.md): what the allocator rounds up, and a pool that first made it worse.
 - [A goal for the brownout](brownout-goal.md): telling a guest that converges from one that cannot.
 - [The last scan](last-scan.md), in the pause or after it.
+- [A guest at full size](full-size.md): phantom pages, what grew with size, and why postcopy misses its bar.
 - [Stalls that grew with memory](stalls.md), and [throttling a guest when postcopy is forbidden](throttling.md).
 - [Leaving congestion control to TCP](tcp-fills-the-link.md), which replaced [our own scheduler](link-scheduler.md) and [its few writers](one-writer.md).
 - [Judging a path by one trial, and sharing a destination](one-trial.md) among its sources; [why moves starved in the link's model](starvation.md).
