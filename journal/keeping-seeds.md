@@ -45,4 +45,5 @@ A device is not copied ahead. A crash in a pass would leave it with data that no
 
 A bitmap can be read only through QEMU's one NBD server, which libvirt needs for a pull backup. So the server runs only while it is used, and KS1 is what remains. Holding libvirt's job meanwhile would have such a backup wait and not fail, but would show the tenant a migration every few seconds.
 
-**Tests.** `disks::seeds` in the lab. Its `planted_…` tests show that each rule's planted bug corrupts a disk or loses an old one.
+**Tests.** `disks::seeds` in the lab. Its `planted_…` tests show that each rule's planted bug corrupts a disk, loses an old one, or leaves one under its real name.
+A bug that sealed a failed pass as whole did no harm, and was dropped: the bitmap of a new version exists only once its pass has come through.

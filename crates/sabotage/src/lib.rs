@@ -106,8 +106,6 @@ pub enum Sabotage {
     LostBitmapTrusted,
     /// A bitmap is trusted though its disk has shrunk, and grown again.
     ShrunkDiskTrusted,
-    /// A pass of a copy ahead that has failed passes for one that has come through.
-    SeedSealedEarly,
     /// An arrived guest's writes are recorded for its way back only once it has run for a while.
     WayBackBitmapLate,
     /// An old disk is overwritten for a guest that does not descend from it.

@@ -146,7 +146,7 @@ fn seeds() -> impl Iterator<Item = Outcome> {
                     )
                 }
                 None => format!(
-                    "{path} has an old copy of `{vm}`'s disk, which its next move here overwrites"
+                    "{path} has an old copy of `{vm}`'s disk, which its next move here may overwrite"
                 ),
             })
         },

@@ -114,8 +114,12 @@ pub(super) fn end(uuid: Uuid) {
     end_if(|pass| pass.domain.uuid == uuid);
 }
 
-pub(super) fn end_silent() {
-    end_if(|pass| pass.intake.silence() > SILENCE_TIMEOUT);
+/// Ends the passes whose sources have gone silent, or whose seeds must give way to tenants.
+pub(super) fn end_unwanted() {
+    end_if(|pass| {
+        pass.intake.silence() > SILENCE_TIMEOUT
+            || pass.disks.iter().any(|(_, writer, _)| is_short(&writer.file))
+    });
 }
 
 /// Ends every pass of a copy ahead to this host, so that the next need not compare its seeds.

@@ -14,7 +14,6 @@ use decant_api::seeds::{OutgoingSeed, SeedState, SentSeed};
 use decant_api::{MigrationEngine, MigrationId, Parameters};
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain};
-use decant_sabotage::Sabotage;
 use decant_vmm::Process;
 use decant_vmm::blocks::{BlockFlows, FlowError, Outflow, Route, Ticket};
 use parking_lot::{Condvar, Mutex};
@@ -323,25 +322,21 @@ impl Shared {
             _ => None,
         });
         let earlier = Vec::from_iter(earlier);
-        let sent = self.holds(connection, &seeds, outline_of).and_then(|holds| {
-            let is_recorded = holds.iter().all(|holds| matches!(holds, Holds::Recorded(_)));
+        let disks = Vec::from_iter(seeds.iter().map(|(disk, _)| disk.clone()));
+        let send = || {
+            // First, so that the new recording shows any shrink that the earlier one has yet to.
+            let (expires_ms, versions) = (self.state.lock().expires_ms, (version, &earlier[..]));
+            recordings::begin_ahead((connection, &self.domain), versions, &disks, expires_ms)?;
+            let holds = self.holds(connection, &seeds, outline_of)?;
             self.state.lock().status.total_bytes = total_bytes;
-            if !is_recorded {
+            if !holds.iter().all(|holds| matches!(holds, Holds::Recorded(_))) {
                 self.state.lock().status.stale_bytes = total_bytes;
                 self.show(SeedState::Copying, None);
             }
-            let disks = Vec::from_iter(seeds.iter().map(|(disk, _)| disk.clone()));
-            let expires_ms = self.state.lock().expires_ms;
-            recordings::begin_ahead(
-                (connection, &self.domain),
-                (version, &earlier),
-                &disks,
-                expires_ms,
-            )?;
             self.send((qemu, ticket), &disks, &holds, version)
-        });
-        let is_through = sent.is_ok() || Sabotage::SeedSealedEarly.is_on();
-        let closed = self.ask(&Question::Close { flow, version: is_through.then_some(version) });
+        };
+        let sent = send();
+        let closed = self.ask(&Question::Close { flow, version: sent.is_ok().then_some(version) });
         sent.and(closed)?;
         recordings::supersede((connection, &self.domain), &earlier)?;
         let targets = seeds.into_iter().map(|(disk, _)| disk.target).collect();

@@ -185,7 +185,7 @@ impl Libvirt {
     /// Does the chores that are due.
     pub(crate) fn tidy_seeds(&self) -> io::Result<()> {
         LazyLock::force(&STARTED);
-        pass::end_silent();
+        pass::end_unwanted();
         let mut outcome = Ok(());
         for (domain, _) in register::all() {
             if let Ok(_claim) = Claim::take(domain.uuid, User::Other) {

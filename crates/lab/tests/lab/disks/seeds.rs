@@ -2,8 +2,11 @@
 //!
 //! Each test also makes its guest's writes to a reference image, and compares the disk with that.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use decant_api::{Migration, Phase};
+use decant_hold::Point;
 use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
 use decant_lab::testbed::{Libvirtd, Options, Testbed};
@@ -16,6 +19,8 @@ const DATA_MIB: u64 = 128;
 
 /// All that a move sends which has found a fresh seed.
 const LITTLE: u64 = DATA_MIB * MIB / 20;
+
+const PATIENCE: Duration = Duration::from_secs(60);
 
 const DEVICE: &str = "/machine/peripheral/virtio-disk0/virtio-backend";
 
@@ -129,7 +134,7 @@ impl Site {
     /// Starts a slow move to `b`, and interrupts it once it has sent so many MiB.
     fn fail_at(&self, mib: u64, fault: impl FnOnce(&Migration) -> Result<()>) -> Result<()> {
         let (rig, id) = (&self.hosts.0, self.hosts.send("web", "b", Some(32 * MIB))?);
-        rig.testbed.holds()?.hold("web", decant_hold::Point::BeforePause)?;
+        rig.testbed.holds()?.hold("web", Point::BeforePause)?;
         let moving = rig.retry("the copy to get that far", || {
             let moving = rig.testbed.runtime.block_on(rig.testbed.api.migration(id))?;
             ensure!(moving.stats.sent_bytes >= mib * MIB, "{moving:?}");
@@ -137,7 +142,7 @@ impl Site {
         })?;
         fault(&moving)?;
         ensure!(rig.await_end(id)?.phase != Phase::Completed);
-        rig.testbed.holds()?.release("web", decant_hold::Point::BeforePause)?;
+        rig.testbed.holds()?.release("web", Point::BeforePause)?;
         self.hosts.expect_on("web", "a")
     }
 
@@ -299,15 +304,11 @@ fn comes_back(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(kind, setting, "")?;
     let (rig, holds) = (&site.hosts.0, site.hosts.0.testbed.holds()?);
     // So that the guest writes before the move has ended.
-    holds.hold("web", decant_hold::Point::BeforeConfirm)?;
+    holds.hold("web", Point::BeforeConfirm)?;
     let id = site.hosts.send("web", "b", None)?;
-    holds.await_held(
-        "web",
-        decant_hold::Point::BeforeConfirm,
-        std::time::Duration::from_secs(60),
-    )?;
+    holds.await_held("web", Point::BeforeConfirm, PATIENCE)?;
     site.write("b", 1, 0)?;
-    holds.release("web", decant_hold::Point::BeforeConfirm)?;
+    holds.release("web", Point::BeforeConfirm)?;
     rig.await_end(id).and_then(|_| site.hosts.expect_on("web", "b"))?;
     for (byte, from, to) in [(2, "b", "a"), (3, "a", "b")] {
         site.await_old_disk(to)?;
@@ -404,6 +405,34 @@ fn an_old_disk_is_not_overwritten_for_a_guest_that_was_restored_from_a_backup() 
 }
 
 #[test]
+fn an_old_disk_is_not_overwritten_after_a_lost_vm() {
+    sound(|setting| {
+        let site = Site::start(Kind::Raw, setting, "")?;
+        let (rig, holds) = (&site.hosts.0, site.hosts.0.testbed.holds()?);
+        let definition = format!("{}.xml", reference());
+        site.run("a", &format!("virsh dumpxml --inactive web >{definition}"))?;
+        holds.hold("web", Point::Precopy).and_then(|()| holds.hold("web", Point::Postcopy))?;
+        let id = site.hosts.send("web", "b", None)?;
+        holds.await_held("web", Point::Precopy, PATIENCE)?;
+        rig.testbed.insist(async |api| api.postcopy(id).await)?;
+        holds.await_held("web", Point::Postcopy, PATIENCE)?;
+        rig.retry("the guest to run", || site.run("b", "virsh domstate web | grep running"))?;
+        site.run("b", "kill -9 $(cat /run/libvirt/qemu/web.pid)")?;
+        ensure!(rig.await_end(id)?.phase != Phase::Completed);
+        holds
+            .release("web", Point::Precopy)
+            .and_then(|()| holds.release("web", Point::Postcopy))?;
+        rig.retry("the VM to be cleared away", || site.decant("vm destroy web --if-failed"))?;
+        site.expect_files("a", &[OLD])?;
+
+        let start = format!("virsh define {definition}; virsh start web");
+        rig.retry("a start on the newest disk", || site.run("b", &start))?;
+        site.hosts.expect_on("web", "b")?;
+        site.migrate("a").and_then(|_| site.expect_files("a", &["", OLD]))
+    });
+}
+
+#[test]
 fn a_volume_that_someone_has_written_to_is_not_overwritten() {
     sound(|setting| {
         let site = Site::start(Kind::Volume, setting, "")?;
@@ -456,13 +485,14 @@ fn an_old_disk_gets_its_name_back_if_its_move_ends_in_prepare() {
     sound(is_refused_late);
 }
 
-/// A reboot of the destination is what a rollout does to nearly every seed.
+/// A rollout reboots the destination of nearly every seed, and upgrades its source's agent.
 fn is_copied_ahead(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(kind, setting, "")?;
     let (rig, destination) = (&site.hosts.0, site.hosts.0.testbed.host("b"));
     site.prepare()?;
     ensure!(rig.virsh("b", "list --all --name")?.is_empty());
     (destination.power_off(Harm::Crashed, None)?.heal)()?;
+    (rig.testbed.host("a").kill_agent()?.heal)()?;
     site.request("a", "write -P 5 210M 20M")?;
     site.request("a", "write -z -u 10M 1M")?;
     let compare =
@@ -473,7 +503,7 @@ fn is_copied_ahead(kind: Kind, setting: Setting<'_>) -> Result<()> {
     })?;
     site.write("a", 1, 0)?;
     let sent = site.migrate("b")?;
-    ensure!(sent <= LITTLE, "it sent {sent} bytes");
+    ensure!(sent <= LITTLE && site.comparisons("a")? == 0, "it sent {sent} bytes");
     site.expect_files("b", &[""])
 }
 
@@ -570,7 +600,6 @@ fn a_copy_ahead_that_is_cancelled_leaves_nothing() {
 macro_rules! planted {
     ($($test:ident: $bug:literal, $words:literal, $scenario:expr;)*) => {$(
         #[test]
-        #[ignore = "`make files-soak` runs it"]
         fn $test() {
             caught($bug, $words, $scenario);
         }
@@ -581,7 +610,6 @@ planted! {
     planted_trust_in_a_changed_seed: "ChangedSeedTrusted", "the copy is wrong", is_damaged;
     planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", restarts;
     planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", shrinks;
-    planted_early_seal: "SeedSealedEarly", "the copy is wrong", is_overtaken;
     planted_late_bitmap: "WayBackBitmapLate", "the copy is wrong", |setting| comes_back(Kind::Raw, setting);
     planted_reuse_of_an_unrelated_disk: "UnrelatedOldDiskReused", "the old disk has gone", is_restored;
     planted_reuse_of_a_changed_disk: "ChangedOldDiskReused", "the old disk has gone", is_edited;
