@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Lock first, then look](lock-first-then-look.md): all that a move relies on, what holds each, and how a writer that ignores locks is noticed.
 - [A relay for QEMU's streams](relay.md). QEMU's stream and NBD go through the agents, and what made that stream slow.
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.
+- [A flow of disk blocks](a-flow-of-blocks.md): its fence, its digests and the file's lock; and [a relay that answers the mirror's writes early](early-answers.md).
 - [Seeding a disk's copy](seeding.md): the bulk by the engine's streams, under a dirty bitmap.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.
 - [Which known issues are outside the fault model](what-stays-a-known-issue.md): one of six.
