@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-disks bench-drain bench-full bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: bench bench-disks bench-drain bench-full bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak state-soak seeds-soak planted-seeds openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -154,12 +154,28 @@ libvirt-soak: build test-packages nextest
 	$(SUDO) target/release/decant-lab libvirt faults --moves 300 --seed $$(shuf -i 1-999999 -n 1 | tee /dev/stderr)
 	scripts/test --test lab --run-ignored only memory_tuning:: libvirt:: kills::versions::
 
+# The three below, in about 30 minutes. With `make -j3` they run side by side, on 32 cores.
+files-soak: state-soak seeds-soak planted-seeds
+
 # 640 moves under faults and tenants' events, on eight fresh seeds side by side, of domains that write to their disks, UEFI variables and TPM. About 15 minutes.
-files-soak: build installed-packages trixie+devices
+state-soak: build installed-packages trixie+devices
 	$(MAKE) -C guests
 	mkdir -p target/files-soak
 	shuf -i 1-999999 -n 8 | xargs -P 8 -I {} $(SUDO) env KEEP=target/files-soak sh -c \
 		'log=$$KEEP/{}.log; checks/findings/files/soak.py {} 80 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
+
+# 1,056 moves of local disks, with copies ahead and reuse, on 16 fresh seeds side by side and QEMU 7.2, 10 and 11. About 10 minutes.
+seeds-soak: build installed-packages bookworm trixie+storage trixie-backports
+	$(MAKE) -C guests
+	mkdir -p target/files-soak
+	printf '%s\n' $(foreach each,1 2 3 4,bookworm trixie+storage trixie+storage trixie-backports) | xargs -P 16 -I {} $(SUDO) env SUITE={} KEEP=target/files-soak sh -c \
+		'seed=$$(shuf -i 1-999999 -n 1); log=$$KEEP/$$SUITE-$$seed.log; checks/findings/files/seeds.py $$seed 66 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
+
+# That soak must catch a planted bug for each rule of a seed, and pass the same moves without it.
+planted-seeds: sabotage installed-packages trixie
+	$(MAKE) -C guests
+	checks/findings/files/planted.py | xargs -P 6 -I {} $(SUDO) env DECANT_BIN=target/sabotage/debug sh -c \
+		'said=$$(CONTROL=1 checks/findings/files/planted.py {} 2>&1 && checks/findings/files/planted.py {} 2>&1); code=$$?; echo "$$said" | grep -E "is caught|^BUG|^SET-UP"; exit $$code'
 
 # Installs Debian's OpenStack in a directory (1.7 GB), has it move a server 20 times, and drains its hosts. See docs/openstack-lab.md.
 openstack: build corpus-packages

@@ -146,6 +146,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One congestion window for all of a move's streams](congestion-window.md).
 - [A rebalance counts what it has done](counting-a-rebalance.md).
 - [A soak of a domain's files](files-soak.md).
+- [A soak of seeds](seeds-soak.md), and the planted bugs that it catches.
 - [Finish is the handover](finish-is-the-handover.md).
 - [The ledger](ledger.md): one record for each domain, how it is written, and the model of recovery.
 - [One ledger and one machine](one-ledger-one-machine.md) for a domain's move: each side's, what their simulator found, and the pause.

@@ -19,10 +19,14 @@ BASES = {"a shared base": f"{SHARED}/base.qcow2", "a base on each host": f"{IMAG
 DRIVERS = ["", "cache='none'", "cache='none' io='native' discard='unmap'", "cache='writethrough'"]
 
 
+def build_guest(name: str) -> None:
+    sh(f"""gcc -m32 -O1 -Wall -Wextra -ffreestanding -fno-pic -fno-stack-protector -nostdlib -static \
+            -Wl,-N,-Ttext=0x100000,--build-id=none -o {SHARED}/{name} {Path(__file__).parent}/{name}.c""")
+
+
 def prepare_storage(hosts: list[Host]) -> None:
-    sh(f"""set -e; gcc -m32 -O1 -Wall -Wextra -ffreestanding -fno-pic -fno-stack-protector -nostdlib -static \
-            -Wl,-N,-Ttext=0x100000,--build-id=none -o {SHARED}/guest {Path(__file__).parent}/guest.c
-        cd {SHARED}; truncate -s 256K vars.fd; qemu-img create -f qcow2 base.qcow2 {SIZE}; qemu-io -c 'write -P 0x5c 14M 4M' base.qcow2""")
+    build_guest("guest")
+    sh(f"""set -e; cd {SHARED}; truncate -s 256K vars.fd; qemu-img create -f qcow2 base.qcow2 {SIZE}; qemu-io -c 'write -P 0x5c 14M 4M' base.qcow2""")
     for host in hosts:
         host.sh(f"cp {SHARED}/base.qcow2 {IMAGES}")
 

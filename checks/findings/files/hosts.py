@@ -53,7 +53,7 @@ class Host(rig.Host):
         self.sh(f"mountpoint -q /var/log/libvirt/qemu || mount -n --bind {self.root}/logs /var/log/libvirt/qemu")
         # The hook `decant-chains` checks nothing unless it finds the program.
         self.sh(f"mountpoint -q /usr/local/bin || {{ mount -nt tmpfs bin /usr/local/bin && ln -s {W}/decant /usr/local/bin; }}")
-        super().start(part)
+        super().start(part, ["env", f"DECANT_SABOTAGE={os.environ.get('DECANT_SABOTAGE', '')}"])
 
     def serve(self, has_proxy: bool = False, trusts_peers: bool = False) -> None:
         """Starts the agent anew, for the proxy's callers or for a controller."""

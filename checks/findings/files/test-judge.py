@@ -4,6 +4,7 @@
 import unittest
 from collections import Counter
 
+from blocks import TORN, BlockLedger
 from judge import (
     REFUSED,
     Effect,
@@ -153,6 +154,41 @@ class Files(unittest.TestCase):
         for after in {"disk": "2"}, {}:
             with self.assertRaisesRegex(Violation, "disk"):
                 judge_bystanders({"disk": "1"}, after)
+
+
+class Blocks(unittest.TestCase):
+    """A disk of three blocks that hold a, b and c."""
+
+    def scan(self, requests: list[str], found: list[int], restarts: bool = False) -> None:
+        it = BlockLedger([[0xA, 0xB, 0xC]])
+        lines = [f"{count:x} {request}" for count, request in enumerate(requests + ["idle"] * (not restarts))]
+        it.read("\nboot\n" + "\n".join(lines + ["boot", "0 scanned"] * restarts) + "\n")
+        it.disks[0].judge("vda", found)
+
+    def assert_wrong(self, *arguments: object, **more: bool) -> None:
+        with self.assertRaisesRegex(Violation, "blocks"):
+            self.scan(*arguments, **more)
+
+    def test_a_guest_that_runs_on_must_find_every_write(self):
+        requests = ["write 0 0 2 10 ok", "zero 0 2 1 0 ok"]
+        self.scan(requests, [0x10, 0x11, 0])
+        for found in [0x10, 0xB, 0], [0x10, 0x11, 0xC], [TORN, 0x11, 0], [0x10, 0x11]:
+            self.assert_wrong(requests, found)
+
+    def test_a_restart_may_lose_only_what_was_not_flushed(self):
+        requests = ["write 0 0 1 10 ok", "flush 0 0 0 0 ok", "write 0 0 1 20 ok", "flush 0 0 0 0 "]
+        for value in 0x10, 0x20:
+            self.scan(requests, [value, 0xB, 0xC], restarts=True)
+        self.assert_wrong(requests, [0xA, 0xB, 0xC], restarts=True)
+
+    def test_a_write_with_no_answer_may_have_been_made(self):
+        for value in 0xB, 0x10:
+            self.scan(["write 0 1 1 10 "], [0xA, value, 0xC], restarts=True)
+
+    def test_a_discard_leaves_zeros_or_the_old_data_until_the_next_write(self):
+        self.scan(["discard 0 0 2 0 ok"], [0, 0xB, 0xC])
+        self.assert_wrong(["discard 0 0 2 0 ok"], [0xC, 0xB, 0xC])
+        self.assert_wrong(["discard 0 0 1 0 ok", "write 0 0 1 10 ok"], [0, 0xB, 0xC])
 
 
 class Runs(unittest.TestCase):

@@ -1,0 +1,118 @@
+"""What each block of writer.c's disks may hold, going by its console. It does no I/O, so test-judge.py can feed it anything."""
+
+import re
+import struct
+from functools import cache
+
+from judge import Ledger, Violation
+
+BLOCK, POOL_WORDS, TABLE_WORDS = 4096, 1 << 19, 1 << 14
+UNREADABLE, TORN = 1, 2
+LINE = re.compile(r"([0-9a-f]+) (?:(scanned|idle)|(write|zero|discard|flush) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([a-z]*))")
+
+
+@cache
+def pool() -> bytes:
+    words, state = [], 1
+    for index in range(POOL_WORDS):
+        state ^= state << 13 & 0xFFFFFFFF
+        state ^= state >> 17
+        state ^= state << 5 & 0xFFFFFFFF
+        words.append(state if index < POOL_WORDS // 2 else state & 0xF)
+    return struct.pack(f"{POOL_WORDS}I", *words)
+
+
+def contents(values: list[int]) -> bytes:
+    """The blocks that have those values."""
+
+    def block(value: int) -> bytes:
+        start = (value * 1021 & 0xFFFFFFFF) % (POOL_WORDS - BLOCK // 4) * 4
+        return struct.pack("I", value) + pool()[start + 4 : start + BLOCK] if value else bytes(BLOCK)
+
+    return b"".join(map(block, values))
+
+
+class Blocks:
+    """One disk."""
+
+    def __init__(self, values: list[int]) -> None:
+        self.values = list(values)
+        # What else a block may hold: after a request that was not answered or a restart, after a discard, and if the guest's QEMU were to end now.
+        self.in_doubt: dict[int, set[int]] = {}
+        self.discarded: dict[int, set[int]] = {}
+        self.unflushed: dict[int, set[int]] = {}
+
+    def change(self, first: int, values: list[int], is_answered: bool = True) -> None:
+        for block, value in enumerate(values, first):
+            if is_answered:
+                self.unflushed.setdefault(block, set()).update(self.allowed(block))
+                self.values[block] = value
+                self.in_doubt.pop(block, None)
+                self.discarded.pop(block, None)
+            else:
+                self.in_doubt.setdefault(block, set()).add(value)
+
+    def discard(self, first: int, count: int) -> None:
+        """A device may ignore a discard, and its copy need not, so until its next write the block may read either way."""
+        for block in range(first, first + count):
+            self.discarded[block] = self.allowed(block) | {0}
+
+    def restart(self) -> None:
+        for block, older in self.unflushed.items():
+            self.in_doubt.setdefault(block, set()).update(older)
+        self.unflushed.clear()
+
+    def allowed(self, block: int) -> set[int]:
+        return {self.values[block], *self.in_doubt.get(block, ()), *self.discarded.get(block, ())}
+
+    def judge(self, name: str, found: list[int]) -> None:
+        if len(found) != len(self.values):
+            raise Violation(f"{name} has {len(found)} blocks, and not {len(self.values)}")
+        if wrong := [block for block, value in enumerate(found) if value != self.values[block] and value not in self.allowed(block)]:
+            words = {0: "zeros", UNREADABLE: "an error", TORN: "garbage"}
+            seen, due = (words.get(it[wrong[0]], f"{it[wrong[0]]:x}") for it in (found, self.values))
+            raise Violation(f"{len(wrong)} blocks of {name} are wrong: block {wrong[0]:x} has {seen}, and not {due}")
+        self.values = found
+        self.in_doubt.clear()
+
+
+class BlockLedger(Ledger):
+    def __init__(self, disks: list[list[int]]) -> None:
+        super().__init__()
+        self.disks = [Blocks(values) for values in disks]
+        self.lines = self.scans = self.requests = self.idles = 0
+
+    def read_line(self, line: str, may_be_cut: bool) -> None:
+        if line == "boot":
+            self.boots, self.next_write = self.boots + 1, 0
+            for disk in self.disks:
+                disk.restart()
+        elif match := LINE.fullmatch(line):
+            if int(match[1], 16) != self.next_write:
+                raise Violation(f"line {match[1]} came where {self.next_write:x} was due: a second or older copy of the guest has run")
+            self.next_write += 1
+            self.lines += 1
+            self.scans += match[2] == "scanned"
+            self.idles += match[2] == "idle"
+            if match[3]:
+                self.request(match[3], *(int(match[it], 16) for it in (4, 5, 6, 7)), match[8])
+        elif not may_be_cut:
+            raise Violation(f"two copies of the guest wrote to its console: {line[:80]!r}")
+
+    def request(self, kind: str, disk: int, first: int, count: int, value: int, answer: str) -> None:
+        blocks = self.disks[disk]
+        self.requests += answer == "ok"
+        if answer == "failed":
+            self.failed.add(f"disk {disk}")
+        if kind == "discard":
+            blocks.discard(first, count)
+        elif kind != "flush":
+            blocks.change(first, [value + it if kind == "write" else 0 for it in range(count)], answer == "ok")
+        elif answer == "ok":
+            blocks.unflushed.clear()
+
+    def judge_scan(self, tables: bytes, names: list[str]) -> None:
+        """`tables` is the guest's, after the scan that was its last work."""
+        for index, (disk, name) in enumerate(zip(self.disks, names, strict=True)):
+            count, *values = struct.unpack_from(f"{TABLE_WORDS}I", tables, index * TABLE_WORDS * 4)
+            disk.judge(name, values[:count])

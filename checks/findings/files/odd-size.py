@@ -1,0 +1,30 @@
+#!/usr/bin/env -S PYTHONPATH=checks/findings/proxy python3 -B
+"""odd-size.py: moves a guest whose raw disk has `cache='none'`, ends in part of a 4 KiB block, and begins with a hole. It must live."""
+
+import random
+
+import rig
+from domain import SHARED, build_guest
+from hosts import DECANT, start_controller
+from local_disks import VolumeHost
+from rig import say, sh, wait
+from writer import Writer
+
+
+def test() -> list[str]:
+    sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
+    build_guest("writer")
+    hosts = [VolumeHost("a"), VolumeHost("b")]
+    for host in hosts:
+        host.serve()
+    start_controller(hosts)
+    domain = Writer("db", hosts, ["raw: cache='none' discard='unmap'"], random.Random(1))
+    domain.tenant(f"blockresize db vda {(30 << 20) + 512}B")
+    # As the guest's discard of its first block would.
+    domain.host.sh(f"fallocate --punch-hole --length 4096 {domain.local[0].path}")
+    wait(lambda: "db" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
+    say(sh(f"{DECANT} vm migrate db --to {domain.other().name}", check=False))
+    return [] if any(host.state("db").startswith("running") for host in hosts) else ["the move has killed the guest"]
+
+
+rig.main(test)

@@ -1,0 +1,280 @@
+"""One move of a writer: a copy ahead, what befalls that before the move, the move's own faults, and a scan of every block."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from domain import IMAGES, digests
+from hosts import DECANT, spawn
+from judge import Violation
+from local_disks import Disk
+from move import CALLS, SIGHTS, Move, Plan
+from rig import say, sh, wait
+from tenant import SUSPEND
+from writer import Writer
+
+# A fault may be aimed at one of these commands to QEMU. Each also waits a little, while the guest writes on.
+QMP = ["block-dirty-bitmap-add", "block-dirty-bitmap-disable", "block-dirty-bitmap-remove", "nbd-server-start", "block-export-add", "nbd-server-stop"]
+QMP += ["blockdev-mirror", "job-pause", "job-resume", "block-job-cancel"]
+IN_THE_SEED, BEFORE_THE_PAUSE = "the seed", "Suspend"
+MOMENTS = [IN_THE_SEED] * 8 + [BEFORE_THE_PAUSE] * 3 + QMP + [*CALLS, *SIGHTS[1:]]
+BY_BITMAP, BY_DIGESTS = "a seed, by its bitmap", "a seed, by digests"
+# What can befall a host at any time, and what only a move can meet.
+MISHAPS = ["kill agent", "kill libvirtd", "power cut", "full disk", "cut", "reset connections", "failing writes"]
+FAULTS = [*MISHAPS, "cancel", "kill QEMU", "stop QEMU"]
+COMMANDS = ["virsh suspend", "virsh domjobabort", "tenant restart", "tenant resize", "tenant backup"]
+
+
+@dataclass
+class SeededPlan(Plan):
+    # writer.c's mode, and the link's rate.
+    mode: str = "w"
+    mbit: int | None = 400
+    # "whole", "part" or nothing. Under "part", `before` comes in mid-copy, and the move follows at once.
+    ahead: str = ""
+    # Events, meddling, and mishaps with their sides.
+    before: list[tuple[str, str]] = field(default_factory=list)
+    # The guest flushes and stops writing just before its pause, and its new host then loses power.
+    ends_in_power_cut: bool = False
+
+    def __str__(self) -> str:
+        parts = [f"mode {self.mode}", f"{self.mbit or 'any'} Mbit/s", self.is_paused and "paused", self.wants_postcopy and "postcopy", self.ahead and f"{self.ahead} ahead"]
+        parts += [self.before and f"after {self.before}", self.faults and f"{self.faults} at {self.moment}", self.ends_in_power_cut and "then a power cut"]
+        return ", ".join(it for it in parts if it)
+
+
+class SeededMove(Move):
+    domain: Writer
+    plan: SeededPlan
+
+    def __init__(self, domain: Writer, plan: SeededPlan, rng: random.Random) -> None:
+        super().__init__(domain, domain.other(), plan, rng)
+        self.calls_to_skip = rng.choice([0, 0, 1, 2]) if plan.moment in QMP else self.calls_to_skip
+        self.sent_before = 0
+        self.logged: list[int] = []
+        self.resized: Disk | None = None
+        self.stopped: list[int] = []
+
+    def precede(self) -> None:
+        """Does all that comes before the move's order."""
+        domain, plan = self.domain, self.plan
+        self.make_places()
+        domain.work(plan.mode.replace("h", "w"), 30)
+        if plan.ahead:
+            self.source.slow(plan.mbit)
+            self.source.on_message = self.linger
+            caller = self.copy_ahead()
+        for kind, side in plan.before:
+            if kind in MISHAPS:
+                self.befall(kind, side)
+            elif domain.undergo(kind):
+                self.kinds.add(f"before: {kind}")
+        if plan.ahead:
+            caller.kill()
+            caller.communicate()
+        self.make_places()
+        domain.work(plan.mode, 30)
+        self.boots, self.printed = domain.read_console().boots, domain.printed_on(self.destination)
+
+    def copy_ahead(self) -> subprocess.Popen[str]:
+        self.await_listed("running")
+        # A host that is prepared for its own drain takes no seed.
+        if self.destination.is_prepared:
+            sh(f"{DECANT} preparation cancel", check=False)
+        self.source.is_prepared, self.destination.is_prepared = True, False
+        self.sent_before = self.source.sent_bytes()
+        caller = spawn(f"{DECANT} host drain {self.source.name} --prepare {'--bandwidth 24mbit' * (self.plan.ahead == 'part')}")
+        can_be_copied = any(not disk.is_volume and not disk.is_encrypted for disk in self.domain.local)
+        if self.plan.ahead == "part":
+            self.await_share(caller, 0.2)
+        elif not wait(lambda: caller.poll() is not None, 120) or (caller.returncode and can_be_copied):
+            caller.kill()
+            why = sh(f"{DECANT} host drain {self.source.name} --dry-run", check=False)
+            raise Violation(f"a copy ahead with no fault has failed: {caller.communicate()[0][-700:]!r}; a dry run says {why[-400:]!r}")
+        self.kinds.add(f"{self.plan.ahead} ahead")
+        return caller
+
+    def befall(self, kind: str, side: str) -> None:
+        """A mishap outside the move, which is mended at once."""
+        host = self.hosts[side]
+        say(f"    {kind}, of {host.name}")
+        if kind == "power cut":
+            host.power_off()
+            host.forget_unsynced()
+            # A loop device, unlike a logical volume, has no name that outlasts a boot.
+            self.domain.has_left_cleanly = False
+            host.boot(agent=False, proxy=False)
+        elif kind == "failing writes":
+            self.destination.fail_writes(1)
+        else:
+            self.strike(kind, side)
+            time.sleep(self.rng.choice([0, 0.5, 2]))
+        host.cut(False)
+        host.free_disk()
+        host.revive()
+        if not self.source.qemu(self.name):
+            self.domain.start_or_fail()
+        elif kind == "full disk":
+            self.source.virsh(f"resume {self.name}", check=False)
+        self.kinds.add(f"before: {kind}")
+
+    def await_listed(self, state: str) -> None:
+        def is_listed() -> bool:
+            has_hosts = all(host["reachable"] for host in json.loads(sh(f"{DECANT} host list --json")))
+            return has_hosts and any({self.name, self.source.name, state} <= set(it.split()) for it in sh(f"{DECANT} vm list").splitlines())
+
+        wait(is_listed, 60, "the controller to list it")
+
+    def make_places(self) -> None:
+        """A volume or an encrypted image must exist, and be blank unless it holds the guest's own old copy."""
+        given = [disk for disk in self.domain.local if disk.is_volume or disk.is_encrypted]
+        for disk in given:
+            if not disk.is_volume and not self.destination.path(disk.path).exists():
+                disk.make_blank(self.destination)
+        if given:
+            self.await_listed("running")
+            said = sh(f"{DECANT} vm migrate {self.name} --to {self.destination.name} --dry-run", check=False)
+            if refused := [disk for disk in given if disk.path in said]:
+                say(f"    the dry run says {said[-200:]!r}")
+                if self.domain.has_left_cleanly and refused[0].is_volume:
+                    raise Violation(f"the guest's own old volume must be zeroed by hand: {said}")
+                self.kinds.add("a place made blank by hand")
+                for disk in given:
+                    disk.make_blank(self.destination)
+            elif self.domain.has_foreign_volume and "holds other data" not in said:
+                raise Violation(f"a move would overwrite a volume that someone has written to: {said[-200:]}")
+            self.domain.has_foreign_volume = False
+
+    def prepare(self) -> str:
+        order = super().prepare()
+        self.await_listed("paused" if self.plan.is_paused else "running")
+        for host in self.hosts.values():
+            host.on_message = self.on_message
+        self.sent_before, self.logged = self.source.sent_bytes(), [len(host.log("agent")) for host in self.hosts.values()]
+        return order
+
+    def reuse(self) -> list[str]:
+        """How the agents say that the move used a seed. It shows only that the soak has drawn that."""
+        said = "".join(host.log("agent")[start:] for host, start in zip(self.hosts.values(), self.logged, strict=False))
+        seeds, compared = said.count("a copy starts from a seed"), said.count("a seed is compared by digests")
+        return [BY_BITMAP] * (seeds > compared) + [BY_DIGESTS] * (compared > 0)
+
+    def linger(self, message: bytes) -> None:
+        if any(f'"{it}"'.encode() in message for it in QMP):
+            time.sleep(self.rng.choice([0, 0.02, 0.06]))
+
+    def on_message(self, message: bytes) -> None:
+        self.linger(message)
+        if self.plan.moment in QMP and f'"{self.plan.moment}"'.encode() in message and not self.reached.is_set():
+            self.calls_to_skip -= 1
+            if self.calls_to_skip < 0:
+                self.reached.set()
+                self.struck.wait()
+
+    def on_call(self, procedure: int) -> None:
+        if procedure == SUSPEND and self.plan.moment == BEFORE_THE_PAUSE:
+            self.reached.set()
+            self.struck.wait()
+        if procedure == SUSPEND and self.plan.ends_in_power_cut and not self.plan.is_paused:
+            self.domain.rest()
+        super().on_call(procedure)
+
+    def await_share(self, caller: subprocess.Popen[str], most: float = 0.5) -> bool:
+        """Waits until some of the data has gone. It compresses to about a half."""
+        goal = self.sent_before + self.rng.uniform(0.02, most) * self.domain.data_bytes()
+        return self.sees(caller, lambda: self.source.sent_bytes() > goal or self.is_paused_on(self.source) > self.plan.is_paused)
+
+    def await_moment(self, caller: subprocess.Popen[str]) -> None:
+        self.source.slow(self.plan.mbit)
+        if self.plan.moment == IN_THE_SEED:
+            self.was_on_time = self.await_share(caller)
+        else:
+            super().await_moment(caller)
+
+    def strike(self, kind: str, side: str) -> None:
+        host, domain = self.hosts[side], self.domain
+        match kind:
+            case "cut":
+                host.cut()
+            case "stop QEMU":
+                if pid := host.qemu(self.name):
+                    os.kill(pid, signal.SIGSTOP)
+                    self.stopped.append(pid)
+                    time.sleep(0.2)
+            case "failing writes":
+                # Only while the move stands still before its pause, or the guest itself could meet them.
+                if self.reached.is_set() and CALLS["Finish"] not in self.calls_seen | {CALLS.get(self.plan.moment)} and self.destination not in self.dark:
+                    self.destination.fail_writes(0.3)
+            case "reset connections":
+                host.sh("ss -K state connected '( sport = :7402 or dport = :7402 )'")
+            case "tenant restart":
+                super().strike("virsh destroy", side)
+                if side in self.outcome.killed:
+                    super().strike("virsh start", side)
+            case "tenant resize":
+                if self.resized is None and (disks := [it for it in domain.local if not it.is_volume and not it.is_encrypted]):
+                    self.resized = self.rng.choice(disks)
+                    self.begin(kind, host.spawn(f"virsh -q {domain.resize_command(self.resized)}"))
+            case "tenant backup":
+                self.begin(kind, host.spawn(f"sh -c 'virsh -q {domain.backup_command(domain.local[0])} && virsh -q domjobabort {self.name}'"))
+            case _:
+                super().strike(kind, side)
+
+    def mend(self) -> None:
+        if self.stopped:
+            time.sleep(self.rng.choice([0.3, 1, 3]))
+        for pid in self.stopped:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGCONT)
+        if "cut" in self.kinds:
+            time.sleep(self.rng.choice([0.3, 1, 4, 12]))
+            for host in self.hosts.values():
+                if host not in self.dark:
+                    host.cut(False)
+        super().mend()
+        # A source that is cut off holds its copy until it hears from the destination.
+        if "cut" in self.kinds:
+            wait(lambda: "held" not in self.states(self.source) or time.sleep(0.2), 30)
+
+    def await_end(self, caller: subprocess.Popen[str]) -> None:
+        super().await_end(caller)
+        for host in self.hosts.values():
+            host.on_message = host.on_call = lambda _: None
+        if any(kind == "tenant resize" and command.returncode == 0 for kind, command in self.commands):
+            self.domain.note_resize(self.resized)
+
+    def restart(self, ending: str) -> None:
+        """A guest that lives goes on in the same QEMU, whose bitmaps the next move may use."""
+        domain = self.domain
+        domain.has_left_cleanly = ending == "moved" and not self.plan.faults and not self.plan.ends_in_power_cut
+        if ending == "died":
+            super().restart(ending)
+            domain.may_have_arrived = True
+            # The old disks of a guest that was lost may be all that its owner has.
+            if domain.host is self.destination and not self.outcome.said_success:
+                domain.precious |= digests([path for path in self.source.path(IMAGES).glob(f"{self.name}-*.decant-old-*")])
+        elif self.plan.ends_in_power_cut and ending == "moved":
+            self.kinds.add("a power cut after the move")
+            self.cut_power("destination")
+            self.destination.boot(agent=False, proxy=False)
+            self.destination.revive()
+            super().restart("died")
+        else:
+            domain.host.virsh(f"resume {self.name}", check=False)
+            domain.scan()
+            # A destination that loses power as the guest arrives keeps the whole copy, under its real name.
+            domain.may_have_arrived = ending == "stayed" and (domain.may_have_arrived or self.destination in self.dark)
+            if not wait(lambda: not domain.leaks() + domain.stray_files() or time.sleep(0.3), 40):
+                raise Violation(f"the move has left {', '.join(domain.leaks() + domain.stray_files())}")
+        domain.judge_precious()
+
+    def check_state_files(self) -> None:
+        """It has no variables, and no TPM."""
+
+    def clear_up(self) -> None:
+        """The files that were set aside stay, for the way back."""

@@ -1,0 +1,70 @@
+# A soak of seeds
+
+**The problem.** A seed puts a disk's blocks on the destination by four writers in turn: an earlier attempt or a copy ahead, the passes of a move, the mirror, and the relay that answers for it.
+A write is lost if it falls between two of them, in a gap of a millisecond. [The soak of a domain's files](files-soak.md) writes 30 blocks a second to each disk, in 256 cells, and restarts its guest after every move.
+So it would seldom hit such a gap, and never has the bitmap that a retry or the way back needs.
+
+## Design
+
+`checks/findings/files/seeds.py SEED MOVES` has the hosts, the faults and the judge of endings of that soak. A domain has one to three disks of 16 to 28 MiB, and moves to and fro six times. For each move it draws:
+
+1. A copy ahead: none, a whole one, or one that is still under way.
+2. What happens before the order: a restart, a write while the guest is off, a snapshot and its commit, a block copy, a resize, a backup, a checkpoint or a new definition; a write to the other host's seed, old file or base; or a kill, a cut, a full disk or a power cut on either host.
+3. For half of the moves, one or two faults or commands. They strike at a share of the data, at one of ten commands to QEMU, or at one of libvirt's calls. Each of those commands also waits for up to 60 ms, which widens every gap.
+4. For one move in six, a power cut of the destination right after it. The guest flushes and stops writing just before its pause, so that nothing but the move can have made its data safe.
+
+Then the guest reads every block. **It is not restarted unless it has died,** so the next move finds the same QEMU and its bitmaps.
+
+**The guest** (`writer.c`) writes, zeroes, discards and flushes, some hundreds or thousands of times a second, and prints each request. A quarter fall on 24 hot blocks, so that requests overlap.
+**The judge** (`blocks.py`) keeps what each block may hold. A guest that runs on must find every write. After a restart it may lack only what no successful flush covered, and a discarded block may read as before or as zeros.
+A move with no fault must complete, a tenant's command outside a move must succeed, and the guest's QEMU must keep no job, export or passing bitmap. A base, a lost guest's old disk, and an old disk that someone has written to must stay byte for byte.
+
+| choice | instead of | because |
+| --- | --- | --- |
+| The guest reads its own disks | `qemu-img compare` | That needs the guest stopped, or a flush of qcow2's tables, which would hide what the next move must flush itself. It also serves LUKS and volumes alike. |
+| A second script | More kinds in `soak.py` | Its seeds go on drawing what they drew, and a move here takes 7 s against 11. |
+| A loop device for a logical volume | LVM | The lab's kernel has no device mapper. Neither has a world-wide name of its own. A thin pool's space is not covered. |
+
+**What it does not show.** Every move is ordered by a controller: `soak.py` has the proxy, with seeds in each of its moves by the engine. Disks are small, so only a domain with several has more than two passes.
+A seed fixes what is drawn, but not the timing.
+
+## Planted bugs
+
+`planted.py BUG` plays the kind of move that tests one rule, until the soak's judge objects. With `CONTROL=1` the same moves must pass.
+
+| rule | bug | caught in move | by |
+| --- | --- | --- | --- |
+| 1. Something always records | `SeedBitmapLate`, `SeedBitmapGap`, `SeedLastPassSkipped`, `WayBackBitmapLate` | 1; the last in 2 | 170 to 516 wrong blocks |
+| 2. A block is read after it is listed | `SeedReadBeforeFreeze` | 1 | 146 wrong blocks |
+| 3. One writer at a time | `MirrorNotHeld` | 9 | 3 wrong blocks |
+| 4. qcow2's tables are flushed | `SeedTablesUnflushed` | 1 | 64 wrong blocks |
+| 5. The mirror ends with a real flush | `FlushAnsweredEarly` | 3 or 4 | A failed move: the relay's guard for open writes ends it before any data is lost. |
+| An error ends the relay's stream | `FailedWriteForgotten` | 1 | 130 wrong blocks |
+| Reads pass the page cache by | `SeedReadsCache` | 1 | 33 wrong blocks |
+| Zeros are sent over an old copy | `StaleBlocksKept` | 1 | 4 wrong blocks |
+| A seed is trusted only if nothing has changed | `ChangedSeedTrusted`, `LostBitmapTrusted`, `ShrunkDiskTrusted` | 1, 2, 2 | 191 to 1,177 wrong blocks |
+| An old disk that may be needed is never written | `UnrelatedOldDiskReused`, `ChangedOldDiskReused` | 2 | The file has gone. |
+| No guest can start on a seed | `LentSeedForgotten` | 2 | A file with the disk's name |
+
+**Five were not caught,** and are left out of `planted.py`:
+
+| bug | aimed moves | why not |
+| --- | --- | --- |
+| `FlushPassesWrites`, `OverlapsUnordered` | 24, 32 | They need a server that reorders requests. QEMU's hardly does, even with a backlog after `SIGSTOP`. |
+| `SeedNotFlushed` | 8 | Probably since a seed is written with direct I/O, and the sync of its record commits the same ext4's journal. |
+| `ResentZerosLeftOut` | 8 | The guest's zeroing is in the next bitmap, which sends that block again. |
+| `SeedWritesUnderMirror` | 8 | The mirror must free a cluster and use it again in the moment before it is held. |
+
+**Wrong guesses.** A full disk was to show `FailedWriteForgotten`, but the watch on free space ends the move first; `chattr +i` on the open copy does show it.
+The bytes on the wire were to show that a seed was used, but with disks this small the guest's RAM and its own writes are a fifth of them or more. The agents' logs say it instead.
+
+## What it found
+
+| what | where |
+| --- | --- |
+| A move aborts the source's QEMU, if a raw file with `cache='none'` ends in part of a block and begins with a hole. QEMU probes the alignment again at each change of its graph, and a hole makes that 4 KiB. | OS1, `odd-size.py`. The soak now draws no such file. |
+| `--prepare` right after a cancelled move says that the VM has nowhere to go. | |
+| A write by `qemu-io` to a seed's file, during a pass of a copy ahead, reached the guest as 216 wrong blocks. The change time cannot tell it from the agent's own writes. | As with a write to a copy in mid-move, nothing guards against that. The soak now writes to a seed only between passes. |
+
+**The soak's own mistakes,** each mended after a run had failed for it: it cut the power before a new definition was synced; it counted an idle guest's lines across a restart; it ordered a move before the controller had seen a host come back;
+it prepared both hosts at once; it allowed one bitmap for each seed, where there are two; and it expected a loop device to keep its name over a boot, as a logical volume does.
