@@ -79,7 +79,7 @@ pub enum Error {
     /// Precopy does not converge, and postcopy is forbidden.
     #[error(
         "precopy does not converge: after {rounds} rounds the downtime would still be {:?}, of \
-         which the guest's size and the path take {:?}; allow postcopy, a longer downtime or more throttling",
+         which the guest's size and the path take {:?}; allow a longer downtime, more throttling, or postcopy if the VM can have it",
         rounded_up(*.downtime),
         rounded_up(*.fixed)
     )]

@@ -80,6 +80,8 @@ pub(crate) struct Logged {
 struct State {
     /// What has been read from the log, and not been taken.
     dirty: PageSet,
+    /// Those of them that an emulated vCPU may be writing unnoted. They stay dirty until the next sync.
+    racing: Vec<Span>,
     next_sync: Instant,
     /// Whether the last sync came after the guest's pause.
     is_settled: bool,
@@ -93,7 +95,9 @@ impl Logged {
     pub fn start(log: Arc<dyn WriteLog>, view: Arc<GuestView>) -> Result<Self, Error> {
         log.start().map_err(Error::Log)?;
         let dirty = PageSet::empty(view.all().end);
-        let state = State { dirty, next_sync: Instant::now(), is_settled: false }.into();
+        let state =
+            State { dirty, racing: Vec::new(), next_sync: Instant::now(), is_settled: false }
+                .into();
         Ok(Self { log, view, state })
     }
 
@@ -112,7 +116,9 @@ impl Logged {
 
     pub fn dirty(&self, span: Span) -> Result<Vec<Span>, Error> {
         let mut state = self.state();
-        self.read(&mut state, span, PEEK)?;
+        if !self.log.is_emulated() {
+            self.read(&mut state, span, PEEK)?;
+        }
         Ok(state.dirty.runs(span).collect())
     }
 
@@ -121,26 +127,37 @@ impl Logged {
         if Instant::now() >= state.next_sync {
             self.sync(&mut state)?;
         }
-        self.read(&mut state, span, TAKE)?;
-        let dirty = state.dirty.runs(span).collect();
-        state.dirty.remove(span);
-        // This read ends any race with the last. A page that races this one stays dirty.
-        if self.log.is_emulated() {
-            self.read(&mut state, span, PEEK)?;
+        if !self.log.is_emulated() {
+            self.read(&mut state, span, TAKE)?;
         }
-        Ok(dirty)
+        let State { dirty, racing, .. } = &mut *state;
+        let taken = dirty.runs(span).collect();
+        dirty.remove(span);
+        racing
+            .iter()
+            .map(|run| run.within(span))
+            .filter(|run| !run.is_empty())
+            .for_each(|run| dirty.insert(run));
+        Ok(taken)
     }
 
     fn sync(&self, state: &mut State) -> Result<(), Error> {
         let began = Instant::now();
         self.log.sync().map_err(Error::Log)?;
+        // Each read waits for every emulated vCPU, and a throttled one stands still for long. So all RAM is
+        // read here, and none for each chunk. The second read ends any race with the first.
+        if self.log.is_emulated() {
+            self.read(state, self.view.all(), TAKE)?;
+            state.racing = self.read(state, self.view.all(), PEEK)?;
+        }
         state.next_sync = began + (REST_PER_SYNC * began.elapsed()).max(Duration::from_millis(1));
         Ok(())
     }
 
-    /// It may read some pages on either side of `span` too.
-    fn read(&self, state: &mut State, span: Span, read: Read) -> Result<(), Error> {
+    /// Gives what it has added to the dirty pages. It may read some on either side of `span` too.
+    fn read(&self, state: &mut State, span: Span, read: Read) -> Result<Vec<Span>, Error> {
         const WORD: u32 = PageSet::WORD_PAGES;
+        let mut found = Vec::new();
         for region in self.view.split(self.view.all()) {
             let inside = span.within(region.span());
             if inside.is_empty() {
@@ -154,11 +171,13 @@ impl Logged {
                 let bits = PageSet::from_words(all, bits.map_err(Error::Log)?);
                 let first = region.global(local).start;
                 for run in bits.expect("a log gives a bit a page").runs(Span::new(0, local.len())) {
-                    state.dirty.insert(Span::new(first + run.start, first + run.end));
+                    let run = Span::new(first + run.start, first + run.end);
+                    state.dirty.insert(run);
+                    found.push(run);
                 }
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
