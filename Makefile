@@ -29,7 +29,7 @@ cargo clippy --workspace --all-targets --locked -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --workspace --no-deps --document-private-items --locked
 endef
 
-.PHONY: bench bench-disks bench-drain bench-full bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak state-soak seeds-soak planted-seeds openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
+.PHONY: big-vms bench bench-disks bench-drain bench-full bench-stream corpus corpus-packages microbench build demo package try-package kexec try-qemu check test test-programs test-guests doc-tests test-package released findings sabotage fuzz soak page-soak libvirt-soak files-soak state-soak seeds-soak planted-seeds openstack paging vhost-net qemu-log confined simulate simulate-domains compare-kills long-cut simulate-link openapi lint lint-scripts deny packages test-packages installed-packages $(SUITES) nextest rust
 
 build: rust
 	cargo build --release --locked
@@ -199,6 +199,12 @@ qemu-log: test-packages nextest
 	$(MAKE) test-guests sabotage
 	scripts/test --test lab --run-ignored only qemu_log::
 	DECANT=target/debug/decant checks/findings/libvirt/loader-kills.sh
+
+# Every kind of big VM's device, with and without the bugs that its test must catch, and then under random faults.
+big-vms: build test-packages nextest
+	$(MAKE) test-guests sabotage
+	scripts/test --test lab --run-ignored all big_vms::
+	$(SUDO) target/release/decant-lab libvirt faults --moves 40 --domains vhost-user-disk,virtiofs,vhost-user-net,virtio-mem,iommu-intel
 
 # Moves by each carrier under enforcing AppArmor and SELinux, in the nested machine. See docs/platforms.md.
 confined: test-packages nextest

@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Trusting the kernel](trusting-the-kernel.md): a page that passed for a hole, and what else we believed without proof.
 - [Older kernels](older-kernels.md): writes that wait for the agent, and a dirty log that anybody may lift.
 - [vhost-net](vhost-net.md): a check on pages that no vCPU wrote, and a guest that seemed not to boot.
+- [The devices of big VMs](big-vm-kinds.md): an IOMMU, virtio-mem, and a vhost-user backend's requests that end after the pause.
 - [RAM that we did not allocate](regions.md): regions, anonymous memory, balloons, huge pages and KSM.
 - [Injecting a userfaultfd](injection.md) into a running QEMU, with an agent that may die at any step.
 - [QEMU's own dirty log](qemus-dirty-log.md): a library in a running QEMU, its three guards, and which domains use it.
@@ -172,6 +173,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A19](bug-a19-trusted-hosts-are-root.md). With `fallback_uri` or the proxy, every host is root on every other.
 - [A22](bug-a22-service-overwritten.md). A change to a compute service is overwritten.
 - [A23](bug-a23-no-lease-in-the-pause.md). Nobody holds a guest's lease in the pause.
+- [VU1](bug-vu1-idle-backend-hangs.md). A vhost-user backend that hangs unseen freezes its guest.
 - [A24](bug-a24-device-holds-up-qemu.md). A device that gets in round the resume holds up QEMU.
 - [A27](bug-a27-doctor-passes-a-dead-address.md). The doctor exits with 0 for a migration address that cannot be reached.
 - [A28](bug-a28-downtime-by-two-clocks.md). A downtime came from two hosts' clocks.

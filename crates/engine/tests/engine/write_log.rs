@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use decant_api::Postcopy;
 use decant_memory::{Doubt, PAGE_BYTES, WriteLog};
@@ -24,6 +24,9 @@ const REGIONS: [(&str, Backing, u32); 2] =
 #[derive(Debug, Default)]
 struct Log {
     is_needed: bool,
+    is_emulated: AtomicBool,
+    syncs: AtomicUsize,
+    reads: AtomicUsize,
     /// The addresses of pages.
     unsynced: Mutex<BTreeSet<u64>>,
     synced: Mutex<BTreeSet<u64>>,
@@ -43,6 +46,7 @@ impl WriteLog for Log {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.syncs.fetch_add(1, SeqCst);
         self.synced.lock().append(&mut self.unsynced.lock());
         Ok(())
     }
@@ -51,6 +55,7 @@ impl WriteLog for Log {
         if self.is_stopped.load(SeqCst) {
             return Err(io::Error::other("the log has stopped"));
         }
+        self.reads.fetch_add(1, SeqCst);
         let (pages, mut synced) =
             (Vec::from_iter(addresses.step_by(PAGE_BYTES)), self.synced.lock());
         let word = |pages: &[u64]| {
@@ -64,7 +69,7 @@ impl WriteLog for Log {
     }
 
     fn is_emulated(&self) -> bool {
-        false
+        self.is_emulated.load(SeqCst)
     }
 
     fn stop(&self) {
@@ -110,6 +115,16 @@ fn the_log_alone_finds_the_last_writes_and_stops_with_the_move() {
         crate::pair::until("the log has stopped", || log.is_stopped.load(SeqCst));
         assert!(log.was_started.load(SeqCst) && log.doubt.lock().is_none());
     }
+}
+
+/// Each read waits for every vCPU, which a throttle may have stopped.
+#[test]
+fn an_emulated_guests_log_is_read_for_each_sync_and_not_for_each_chunk() {
+    let (pair, log) = pair(Postcopy::Never, true, |_| true);
+    log.is_emulated.store(true, SeqCst);
+    pair.moved(&pair.start(wiretap::pass));
+    pair.assert_differs_in(&[]);
+    assert_eq!(log.reads.load(SeqCst), 2 * REGIONS.len() * log.syncs.load(SeqCst));
 }
 
 /// The sample has about 60 of the pages that are missed.
