@@ -315,6 +315,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [GD1](bug-gd1-data-file-in-a-later-header.md). A data file in a later header gives a guest a file of its destination.
 - [GD2](bug-gd2-neighbours-shared-file.md). An arriving domain can empty another domain's shared file.
 - [FR1](bug-fr1-own-name-passed-on.md). A call that repeated the domain's name was left to libvirt.
+- [FR2, FR3, FR5, FR6, FR8, FR11 and FR12](ordinary-hosts.md). Hosts between which `virsh migrate` worked, and a drain did not.
 - [FR7](bug-fr7-set-up-grows-with-the-square.md). A move's set-up grew with the square of its disks.
 - [GD3](bug-gd3-entity-in-the-log.md). A password that looks like an entity reaches the proxy's log.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.
