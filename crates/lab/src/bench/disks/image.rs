@@ -84,7 +84,14 @@ impl Image {
             let write = format!("write -q -s raw {part_mib}M {part_mib}M");
             return storage.script(&format!("qemu-io -c '{write}' {file}; rm raw")).map(|()| data);
         }
+        // Cold memory takes a single writer a minute.
+        if self.plan.contents != Contents::Preallocated {
+            storage.warm(self.bytes())?;
+        }
         let data = self.write_raw(storage, "raw", |number, mib| self.read(number, mib))?;
+        if self.plan.format == Format::Qcow2 {
+            storage.warm(data)?;
+        }
         storage.script(&match (self.plan.format, self.plan.contents) {
             (Format::Raw, _) => format!("mv raw {file}"),
             (_, Contents::Preallocated) => {
