@@ -141,7 +141,7 @@ class Writer(Domain):
             "resize": lambda it: not it.is_volume and not it.is_encrypted,
             "shrink and grow": lambda it: not it.is_volume and not it.is_encrypted,
             "restore into a new file": lambda it: not it.is_volume,
-            "write to the other volume": lambda it: it.is_volume,
+            "write to the other volume": lambda it: it.kind == "a volume",
             "block copy": lambda it: it.kind in ("raw", "qcow2"),
             "write below the cache": lambda it: it.kind == "a volume" and "cache='none'" in it.driver,
             "checkpoint": lambda it: it.format == "qcow2",
