@@ -2,6 +2,7 @@
 //!
 //! Lock order: a VM's lock, then the host's.
 
+mod cleaning;
 mod disks;
 mod domains;
 mod obstacle;

@@ -12,6 +12,7 @@ use decant_api::agent::{
     Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
     Watermark,
 };
+use decant_api::cleaning::{DiskLineage, RemoveOldDisk};
 use decant_api::disks::{ComparedFiles, Finding, Image};
 use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
@@ -72,6 +73,9 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::INCOMING_SEED, incoming_seed)
         .on(route::OUTGOING_SEED, outgoing_seed)
         .on(route::DROP_SEED, drop_seed)
+        .on(route::SET_ASIDE, async |access: Access| access.run(Agent::list_set_aside).await)
+        .on(route::REMOVE_OLD_DISK, remove_old_disk)
+        .on(route::LINEAGE, lineage)
         .on(route::OPENAPI, async || Json(route::openapi()))
         .on(METRICS, move |agent| scrape(agent, identity.clone()))
         .with_state(agent);
@@ -287,6 +291,17 @@ async fn outgoing_seed(
     Json(order): Json<OutgoingSeed>,
 ) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.outgoing_seed(&order)).await.map(drop)
+}
+
+async fn remove_old_disk(
+    access: Access,
+    Json(order): Json<RemoveOldDisk>,
+) -> Result<(), ErrorResponse> {
+    access.run(move |agent| agent.remove_old_disk(&order)).await.map(drop)
+}
+
+async fn lineage(access: Access, Path(uuid): Path<String>) -> Reply<Vec<DiskLineage>> {
+    access.run(move |agent| agent.lineage(&uuid)).await
 }
 
 async fn drop_seed(access: Access, Path(name): Path<String>) -> Result<(), ErrorResponse> {

@@ -2,6 +2,7 @@
 
 pub mod agent;
 mod bandwidth;
+pub mod cleaning;
 pub mod controller;
 pub mod disks;
 mod domain;

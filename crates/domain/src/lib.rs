@@ -77,6 +77,8 @@ pub use crate::storage::error::DiskError;
 pub use crate::storage::files::own_files::{SetAside, set_aside_files};
 pub use crate::storage::files::owners::DiskOwner;
 pub use crate::storage::kept::keeper::SeedKeeper;
+pub use crate::storage::kept::lineage::disk_lineages;
+pub use crate::storage::kept::old_disks::KeptAside;
 pub use crate::storage::kept::pass::seal_seeds;
 pub use crate::storage::kept::recordings::drop_recordings;
 pub use crate::storage::kept::sender::SeedSender;

@@ -102,6 +102,11 @@ pub enum Command {
         #[command(flatten)]
         wait: Wait,
     },
+    /// Remove the old disks that moves have left on hosts, where their guests run on the new ones
+    #[command(after_help = "Examples:
+  decant host clean a --dry-run
+  decant host clean --all --older-than 2d")]
+    Clean(super::host_clean::Args),
     #[command(flatten)]
     Placement(super::host_placement::Command),
 }
@@ -143,6 +148,7 @@ impl Command {
                 }
                 return Ok(());
             }
+            Self::Clean(args) => return args.run(session).await,
             Self::Placement(command) => return command.run(session).await,
             Self::Cordon { name } => controller.cordon(&name).await?,
             Self::Uncordon { name } => controller.uncordon(&name).await?,

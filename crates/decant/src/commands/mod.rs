@@ -3,6 +3,7 @@
 pub mod certs;
 pub mod events;
 pub mod host;
+mod host_clean;
 mod host_placement;
 mod lists;
 pub mod migration;

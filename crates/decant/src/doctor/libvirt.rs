@@ -165,7 +165,9 @@ fn old_files() -> Vec<Outcome> {
             ));
         }
         let (size, path) = (units::bytes(bytes), path.to_string_lossy().replace('\'', r"'\''"));
-        warning(format!("an old file takes {size}; once nobody needs it, run: rm '{path}'"))
+        warning(format!(
+            "an old file takes {size}; `decant host clean` removes an old disk once that is safe. Or, if nobody needs it, run: rm '{path}'"
+        ))
     };
     match set_aside_files() {
         Ok(files) => files.into_iter().map(describe).chain(moves_in_doubt()).collect(),

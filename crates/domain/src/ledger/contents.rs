@@ -112,6 +112,9 @@ pub(crate) struct LeftDisk {
     pub aside: PathBuf,
     /// Whether it has yet to be set aside, since its file system may not be mounted.
     pub is_missing: bool,
+    /// The move that leaves it behind. An earlier release did not note that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_by: Option<MigrationId>,
 }
 
 /// One file of a guest's [state](crate::guest_state::state_copies).

@@ -285,7 +285,7 @@ mod tests {
     #[test]
     fn a_disk_that_is_renamed_as_its_guest_is_taken_back_is_not_forgotten() {
         let at = Place { path: "disk".into(), place: String::new() };
-        let disks = vec![LeftDisk { at, aside: "old".into(), is_missing: false }];
+        let disks = vec![LeftDisk { at, aside: "old".into(), is_missing: false, left_by: None }];
         let mut ledger = Ledger::default();
         for entry in [
             Entry::Departing(Leaving { disks, ..Leaving::default() }.into()),

@@ -231,7 +231,7 @@ fn departure_of(
             Some(path) => {
                 leaving.disks.retain(|disk| disk.at.path != path);
                 let at = Place { path, place: String::new() };
-                leaving.disks.push(LeftDisk { at, aside: name, is_missing: false });
+                leaving.disks.push(LeftDisk { at, aside: name, is_missing: false, left_by: None });
             }
             None if leaving.has_left == Some(false) => {}
             None => leaving.saved = Some((name, checkpoints)),

@@ -13,7 +13,8 @@ use crate::ledger::{self, Arriving, Entry, Leaving, Standing, outcomes};
 use crate::{Libvirt, start_blocker};
 
 /// Call it before the destination gets any of the guest's state.
-pub(crate) fn enter_departure(domain: &Domain, leaving: Leaving) -> io::Result<()> {
+pub(crate) fn enter_departure(domain: &Domain, mut leaving: Leaving) -> io::Result<()> {
+    leaving.disks.iter_mut().for_each(|disk| disk.left_by = leaving.id);
     append_between_passes(domain, Entry::Departing(leaving.into()))
 }
 

@@ -24,7 +24,7 @@ const OLD_CLAIMS: &str = "/var/lib/libvirt/decant/claims.json";
 
 impl From<Place> for LeftDisk {
     fn from(at: Place) -> Self {
-        Self { aside: old_name(&at.path), at, is_missing: false }
+        Self { aside: old_name(&at.path), at, is_missing: false, left_by: None }
     }
 }
 

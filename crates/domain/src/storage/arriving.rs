@@ -56,6 +56,8 @@ pub struct ArrivingDisks {
     booking: Arc<Booking>,
     /// The seeds that the copies may start from, and become.
     loan: Option<Loan>,
+    /// Whether decant, and not the proxy's caller, sees to the files.
+    is_decants: bool,
     pub(crate) local: LocalFiles,
     /// Keeps other arrivals off this domain's UEFI variables and logs.
     reservation: Option<Reservation>,
@@ -140,6 +142,7 @@ impl Libvirt {
             broken_bitmaps,
             booking: Booking::new(domain.uuid, copies).map_err(no_room)?,
             loan,
+            is_decants: chooser == Chooser::Decant,
             targets,
             local,
             reservation: None,
@@ -448,7 +451,9 @@ impl ArrivingDisks {
             // That only has a retry send everything, unless an older seed has kept its version.
             let is_needed = self.targets.iter().any(|target| target.older.is_some());
             loan.begin(files).or_else(|error| if is_needed { Err(error) } else { Ok(()) })?;
-            proven.heritage = Heritage::of(&self.libvirt, &self.targets);
+        }
+        if self.is_decants {
+            proven.heritage = Heritage::of(&self.libvirt, &self.targets, self.loan.is_some());
         }
         if !std::mem::take(&mut self.targets).is_empty()
             && let Some(qemu) = Process::adopt(pid.cast_unsigned())?

@@ -3,6 +3,7 @@
 mod agent_connection;
 mod brief_hook;
 mod checks;
+mod cleaning;
 mod config;
 mod cpu_limit;
 mod events;

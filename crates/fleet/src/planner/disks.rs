@@ -1,6 +1,6 @@
 //! Local disks: the space that their copies take, and the bytes that a seed spares a move.
 
-use decant_api::seeds::{KeptSeed, SentSeed};
+use decant_api::seeds::{KeptSeed, SeedOrigin, SentSeed};
 use decant_api::traits::FreeDisk;
 use rustc_hash::FxHashMap;
 
@@ -30,7 +30,9 @@ impl<'a> Host<'a> {
         let disks = vm.disks.iter().filter(|disk| space.holds(&disk.directory));
         let mib: u64 = disks.map(|disk| disk.mib).sum();
         // A seed's report does not say where it lies, so it counts for each disk in proportion.
-        let kept_bytes = u128::from(self.kept_seed(vm).map_or(0, |seed| seed.bytes));
+        // What a failed move has left gives way to any copy, so it is free space already.
+        let kept = self.kept_seed(vm).filter(|seed| seed.origin != SeedOrigin::FailedMove);
+        let kept_bytes = u128::from(kept.map_or(0, |seed| seed.bytes));
         let kept_mib = (kept_bytes * u128::from(mib)).div_ceil(vm.disk_bytes().max(1).into());
         mib.saturating_sub(u64::try_from(kept_mib).unwrap_or(u64::MAX))
     }

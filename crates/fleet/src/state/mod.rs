@@ -40,6 +40,7 @@ pub use intent::{
     Bookmark, Change, ConsolidationPart, HostIntent, Intent, MoveOrder, Outcome, PastTurn,
     RebalanceIntent, RolloutIntent, RolloutStep, Summary, ToldEnd,
 };
+pub use jobs::cleaning::{Keep, check_lineage};
 pub use jobs::nights::Night;
 pub use jobs::preparation::PreparationIntent;
 use jobs::rollout::archive::Archive;

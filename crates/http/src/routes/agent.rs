@@ -7,6 +7,7 @@ use decant_api::agent::{
     IncomingDisks, IncomingDomain, Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve,
     SourceLost, StreamPort, Tidy, Watermark,
 };
+use decant_api::cleaning::{DiskLineage, RemoveOldDisk, SetAsideFile};
 use decant_api::disks::{ComparedFiles, Finding, Image};
 use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
@@ -160,6 +161,14 @@ routes! {
     /// A file that was set aside stays.
     DROP_SEED = DELETE "/v2/seeds/{name}" as CONTROLLER_COMMAND,
         fn drop_seed(name: &str) gives_nothing;
+
+    /// List the files that this host has set aside
+    SET_ASIDE = GET "/v2/set-aside" as READ, fn set_aside() lists SetAsideFile;
+    /// Remove one of them that is an old disk, unless it has changed or is in use
+    REMOVE_OLD_DISK = POST "/v2/set-aside/remove" as CONTROLLER_COMMAND,
+        fn remove_old_disk(; takes RemoveOldDisk) gives_nothing;
+    /// Say which moves have brought the local disks of a domain that runs here
+    LINEAGE = GET "/v2/domains/{uuid}/lineage" as READ, fn lineage(uuid: &str) lists DiskLineage;
 
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;

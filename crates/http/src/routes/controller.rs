@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
 use decant_api::agent::FailedCheck;
+use decant_api::cleaning::{CleanHost, Cleaned};
 use decant_api::controller::{
     AddHost, Consolidate, Consolidation, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm,
     StartDrain, StartVm,
@@ -165,6 +166,12 @@ routes! {
     /// Show what a drain would do
     DRAIN_PLAN = GET "/v2/hosts/{name}/drain" as OPERATOR_READ,
         fn drain_plan(name: &str) gives DrainPlan;
+    /// Remove the old disks that a host has set aside, and that their guests have outgrown
+    CLEAN_HOST = POST "/v2/hosts/{name}/clean" as OPERATOR_COMMAND,
+        fn clean_host(name: &str; takes CleanHost) lists Cleaned;
+    /// Show what that would remove
+    PLAN_CLEANING = POST "/v2/hosts/{name}/clean/dry-run" as OPERATOR_COMMAND,
+        fn plan_cleaning(name: &str; takes CleanHost) lists Cleaned;
     /// Have other hosts try a host's migration address, and say why if none reaches it
     CHECK_MIGRATION_ADDRESS = GET "/v2/hosts/{name}/migration-address" as OPERATOR_READ,
         fn check_migration_address(name: &str) lists FailedCheck;

@@ -1,6 +1,7 @@
 //! Local disks that a move copies: their space, their partial copies, and the files that they leave.
 
 mod bases;
+mod fleet;
 mod kept;
 mod seeds;
 

@@ -139,8 +139,12 @@ impl Host {
         match (progress, goes_on) {
             (0, _) => {
                 let disk = Place { path: "disk".into(), place: String::new() };
-                let disk =
-                    crate::ledger::LeftDisk { at: disk, aside: "old".into(), is_missing: false };
+                let disk = crate::ledger::LeftDisk {
+                    at: disk,
+                    aside: "old".into(),
+                    is_missing: false,
+                    left_by: None,
+                };
                 self.append(Entry::Departing(Box::new(Leaving {
                     id: Some(id()),
                     autostart: true,

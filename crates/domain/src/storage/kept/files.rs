@@ -35,12 +35,16 @@ pub(super) fn find(storage: &Storage, path: &Path, place: &str) -> Option<(Handl
 /// Whether another process has the seed open, or a file system or a device lies on it. A dry run, or udev, has
 /// it open only for a moment.
 pub(super) fn is_in_use(storage: &Storage, seed: &Seed, file: Handle) -> io::Result<bool> {
+    is_open(|| match seed.is_device() {
+        true => Ok(File::options().read(true).custom_flags(libc::O_EXCL).open(&seed.file).is_err()),
+        false => storage.may_be_open(file),
+    })
+}
+
+/// Whether a file `seems_open` for longer than a moment.
+pub(super) fn is_open(seems_open: impl Fn() -> io::Result<bool>) -> io::Result<bool> {
     for _ in 0..LOOKS {
-        let is_open = match seed.is_device() {
-            true => File::options().read(true).custom_flags(libc::O_EXCL).open(&seed.file).is_err(),
-            false => storage.may_be_open(file)?,
-        };
-        if !is_open {
+        if !seems_open()? {
             return Ok(false);
         }
         std::thread::sleep(LOOK_INTERVAL);

@@ -21,6 +21,7 @@ pub(crate) mod keeper;
 pub(crate) mod lineage;
 pub(crate) mod loan;
 mod messages;
+pub(crate) mod old_disks;
 pub(crate) mod parting;
 pub(crate) mod pass;
 pub(crate) mod recordings;

@@ -16,6 +16,7 @@ use decant_api::seeds::SeedOrigin;
 use decant_libvirt::{Domain, Uuid};
 use parking_lot::Mutex;
 
+use super::old_disks;
 use super::register::{self, Seed, State};
 use super::seal::{Count, Seal};
 use crate::Libvirt;
@@ -82,10 +83,14 @@ impl Stamp {
 pub(crate) fn note_left(libvirt: &Libvirt, domain: &Domain, disk: &LeftDisk) -> io::Result<()> {
     let path = &disk.at.path;
     register::update(domain, |register| register.descents.retain(|descent| descent.path != *path))?;
-    let Some(Paused { id, format, stamp }) = PAUSED.lock().remove(&(domain.uuid, path.clone()))
-    else {
-        return Ok(());
-    };
+    let paused = PAUSED.lock().remove(&(domain.uuid, path.clone()));
+    if paused
+        .as_ref()
+        .is_none_or(|paused| Stamp::of(&disk.aside).is_ok_and(|now| now == paused.stamp))
+    {
+        old_disks::note(domain, disk)?;
+    }
+    let Some(Paused { id, format, stamp }) = paused else { return Ok(()) };
     let is_device = matches!(stamp, Stamp::Device(_));
     let file = if is_device { path } else { &disk.aside };
     let is_large = |file: std::fs::Metadata| file.blocks() * 512 >= libvirt.seed_min_bytes();

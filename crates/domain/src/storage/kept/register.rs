@@ -30,6 +30,22 @@ pub(super) struct Register {
     pub seeds: Vec<Seed>,
     /// Of the disks on which the domain runs here.
     pub descents: Vec<Descent>,
+    /// The disks that its moves have set aside here, whether or not they are seeds.
+    pub left: Vec<Left>,
+}
+
+/// A disk that a move has set aside.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Left {
+    /// Where it is now.
+    pub file: PathBuf,
+    /// The disk's path.
+    pub path: PathBuf,
+    pub place: String,
+    /// As its guest has left it.
+    pub write_stamp: String,
+    pub left_by: MigrationId,
+    pub left_ms: u64,
 }
 
 /// An older copy of one disk.
@@ -110,7 +126,7 @@ pub(super) fn update(domain: &Domain, change: impl FnOnce(&mut Register)) -> io:
     let before = Register { name: domain.name.clone(), ..read(domain.uuid) };
     let mut after = before.clone();
     change(&mut after);
-    if after.seeds.is_empty() && after.descents.is_empty() {
+    if after.seeds.is_empty() && after.descents.is_empty() && after.left.is_empty() {
         durable::unless_missing(fs::remove_file(&path).and_then(|()| sync_parent(&path)))
     } else if after != before {
         durable::replace(&path, &serde_json::to_vec(&after)?, PRIVATE)

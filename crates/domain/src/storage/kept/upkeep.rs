@@ -215,7 +215,7 @@ impl Libvirt {
     }
 
     fn do_chores(&self, domain: &Domain) -> io::Result<()> {
-        let Register { seeds, descents, .. } = register::read(domain.uuid);
+        let Register { seeds, descents, left, .. } = register::read(domain.uuid);
         let keep_ms = self.seed_s.saturating_mul(1000);
         let limits = Limits { min_bytes: self.seed_min_bytes(), keep_ms };
         for seed in &seeds {
@@ -233,7 +233,11 @@ impl Libvirt {
         }
         let has_gone = |path: &Path| STARTED.elapsed() > MOUNT_TIME && !path.exists();
         let gone = Vec::from_iter(descents.iter().filter(|descent| has_gone(&descent.path)));
-        register::update(domain, |register| register.descents.retain(|own| !gone.contains(&own)))
+        let removed = Vec::from_iter(left.iter().filter(|left| has_gone(&left.file)));
+        register::update(domain, |register| {
+            register.descents.retain(|own| !gone.contains(&own));
+            register.left.retain(|own| !removed.contains(&own));
+        })
     }
 }
 

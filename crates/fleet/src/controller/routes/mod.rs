@@ -17,6 +17,7 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use decant_api::agent::FailedCheck;
+use decant_api::cleaning::{CleanHost, Cleaned};
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
 };
@@ -57,6 +58,8 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) 
         .on(route::CORDON, |at, name| amend(at, name, Fleet::cordon))
         .on(route::UNCORDON, uncordon)
         .on(route::CHECK_MIGRATION_ADDRESS, check_migration_address)
+        .on(route::CLEAN_HOST, |at, name, request| clean_host(at, name, request, false))
+        .on(route::PLAN_CLEANING, |at, name, request| clean_host(at, name, request, true))
         .on(route::DRAIN_PLAN, drain_plan)
         .on(route::DRAIN, drain)
         .on(route::START_VM, start_vm)
@@ -146,6 +149,15 @@ async fn host_migrations(
 
 async fn drain_plan(Leading(leader): Leading, Path(name): Path<String>) -> Reply<DrainPlan> {
     Ok(Json(leader.rehearse_drain(&name).await?))
+}
+
+async fn clean_host(
+    Leading(leader): Leading,
+    Path(name): Path<String>,
+    Json(request): Json<CleanHost>,
+    is_dry_run: bool,
+) -> Reply<Vec<Cleaned>> {
+    Ok(Json(leader.clean(&name, request, is_dry_run).await?))
 }
 
 async fn check_migration_address(

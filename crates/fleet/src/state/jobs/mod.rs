@@ -1,5 +1,6 @@
 //! Work that an operator orders, and that takes many moves: drains, rollouts and rebalances.
 
+pub(super) mod cleaning;
 pub(super) mod consolidation;
 pub(super) mod drain;
 pub(super) mod nights;
