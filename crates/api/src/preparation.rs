@@ -43,7 +43,7 @@ pub struct Preparation {
     pub bandwidth: u64,
     /// The hosts that it prepares, and that have yet to be emptied.
     pub hosts: Vec<String>,
-    /// Those of them that have a VM for which no destination was found.
+    /// Those of them that have a VM which cannot move, or has nowhere to go.
     pub unplanned: Vec<String>,
     /// How many seeds are in each state.
     pub counts: SeedCounts,
@@ -66,7 +66,7 @@ impl Preparation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum PreparationState {
-    /// Some seeds are queued, copying or waiting.
+    /// Some seeds are queued, copying or waiting; or a move must end before the plan is final.
     Copying,
     /// Every seed is fresh or refused.
     Ready,

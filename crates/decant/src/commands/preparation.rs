@@ -91,9 +91,9 @@ async fn see_through(session: &Session, first: Preparation, wait: Wait) -> Resul
     match last.state {
         PreparationState::Cancelled => Err(Error::Failed("the preparation was cancelled".into())),
         PreparationState::Expired => Err(Error::Failed("the preparation has expired".into())),
-        _ if !last.unplanned.is_empty() => {
-            Err(Error::Blocked("some VMs have nowhere to go; `--dry-run` says why".into()))
-        }
+        _ if !last.unplanned.is_empty() => Err(Error::Blocked(
+            "not every VM has a host to go to; see what `--dry-run` says".into(),
+        )),
         _ if last.counts.refused > 0 => Err(Error::Blocked(
             "some disks were not copied ahead, so their moves will copy them".into(),
         )),

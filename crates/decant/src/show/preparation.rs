@@ -29,6 +29,9 @@ pub fn headline(preparation: &Preparation) -> String {
             units::rate(*bandwidth),
             stages(counts)
         ),
+        PreparationState::Ready if counts.total() == 0 && !preparation.unplanned.is_empty() => {
+            format!("nothing is being copied ahead of the {goal}")
+        }
         PreparationState::Ready if counts.total() == 0 => {
             format!("nothing to copy ahead of the {goal}: no VM that would move has a local disk")
         }
@@ -92,7 +95,11 @@ pub fn status(preparation: &Preparation) -> String {
             )
         }),
         (!unplanned.is_empty())
-            .then(|| format!("hosts with VMs that have nowhere to go: {}", unplanned.join(", "))),
+            .then(|| format!("hosts with a VM that cannot move, or has nowhere to go: {}", unplanned.join(", "))),
+        (!unplanned.is_empty() && !preparation.is_for_rollout && preparation.hosts.len() > 1).then(|| {
+            let hosts = preparation.hosts.join(", ");
+            format!("these hosts are prepared to be drained together, so none of them takes a VM: {hosts}")
+        }),
     ];
     Vec::from_iter(lines.into_iter().flatten()).join("\n")
 }

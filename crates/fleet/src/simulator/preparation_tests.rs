@@ -267,6 +267,20 @@ fn a_move_that_fails_once_is_tried_again_on_its_seed() {
 }
 
 #[test]
+fn a_move_that_is_cancelled_leaves_no_vm_without_a_seed() {
+    let mut simulator = at_rest(with_disks(fleet(&[(9, &[3]), (9, &[])]), 100));
+    simulator.fleet.drain("a").unwrap();
+    simulator.tick(TICK_MS);
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.fleet.prepare(drain_of("a")).unwrap();
+    assert_eq!(simulator.preparation_state(), PreparationState::Copying);
+    let id = simulator.moves().next().unwrap().id;
+    simulator.hosts.cancel(id);
+    simulator.orders_in(30);
+    assert_eq!(simulator.fleet.preparation().unwrap().counts.fresh, 1);
+}
+
+#[test]
 fn an_agent_that_cannot_seed_costs_only_time() {
     let (intent, mut reports) = small_fleet();
     reports[0].seeds = None;

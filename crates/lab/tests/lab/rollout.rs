@@ -28,6 +28,16 @@ fn the_full_size_night_fits_its_window() {
 }
 
 #[test]
+fn local_disks_that_are_copied_ahead_leave_a_night_near_its_floor() {
+    let night =
+        ["night", "--hosts", "100", "--away", "60s", "--disks", "10", "--never-return", "1"];
+    let report = report(&night);
+    let figure = |key: &str| report[key].as_f64().unwrap();
+    assert!((1.0..=1.45).contains(&(figure("minutes") / figure("floor_minutes"))), "{report}");
+    assert!(figure("moved_disk_share") < 0.1 && figure("hosts_failed") == 1.0, "{report}");
+}
+
+#[test]
 fn short_turns_with_little_spare_memory_stay_near_their_floor() {
     let report = report(&[
         "night",

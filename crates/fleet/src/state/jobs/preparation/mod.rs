@@ -13,15 +13,18 @@ mod seeds;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use decant_api::preparation::{PreparationGoal, StartPreparation, Terms};
 use decant_api::rollout::{Policy, Unmovable};
+use decant_api::{Vm, VmState};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::rollout::turns::{check_policy, limits_of};
-use crate::planner::{self, Itinerary, Mobility, Occupancy, Pace, Patch, Service, Snapshot};
+use crate::planner::{
+    self, FailedMoves, Itinerary, Mobility, Occupancy, Pace, Patch, Service, Snapshot,
+};
 use crate::state::{Change, Error, Fleet, HostRecord};
 
 const MINUTE_MS: u64 = 60_000;
@@ -34,8 +37,8 @@ const EXTENSION_MS: u64 = 12 * HOUR_MS;
 /// The itinerary is planned again this often, and less often in a big fleet.
 const PLAN_INTERVAL_MS: u64 = 2000;
 const PLAN_INTERVAL_MS_PER_HOST: u64 = 25;
-/// A host keeps its turn and its seeds through so much silence, or so long a backup of a VM: in a
-/// rollout, and before it.
+/// A host keeps its turn and its seeds through so much silence: in a rollout, and before it. In a rollout
+/// that also goes for a VM's backup, which is ignored before.
 const ROLLING_GRACE_MS: u64 = MINUTE_MS;
 const GRACE_MS: u64 = 30 * MINUTE_MS;
 
@@ -73,6 +76,8 @@ pub(in crate::state) struct Progress {
     planned: Option<(u64, Option<u64>)>,
     /// Since when each host has been silent, or unable to take its turn.
     troubled_ms: HashMap<String, u64>,
+    /// A VM of the prepared hosts was moving at the last plan, or had a copy left elsewhere.
+    is_provisional: bool,
     calls: seeds::Calls,
 }
 
@@ -211,6 +216,17 @@ impl Fleet {
         if !is_requested && self.hosts.iter().any(is_awaited) {
             return;
         }
+        let is_unsettled = |host: &HostRecord| {
+            let has_two_copies = |copy: &Vm| {
+                self.copies_of(&copy.spec.name)
+                    .filter(|it| it.spec.uuid() == copy.spec.uuid() && it.state != VmState::Failed)
+                    .count()
+                    > 1
+            };
+            host.intent.is_prepared
+                && (host.is_in_motion() || host.live_copies().any(has_two_copies))
+        };
+        self.preparing.is_provisional = !self.is_rolling() && self.hosts.values().any(is_unsettled);
         let preparation = self.live_preparation().expect("only that is planned");
         let planned = match &preparation.rollout {
             Some(_) if self.is_rolling() => self.plan_rollout(self.policy()),
@@ -226,6 +242,7 @@ impl Fleet {
         if planned.iter().all(has_same_legs) {
             return;
         }
+        self.preparing.calls.hurry();
         for (name, turn) in planned {
             if self.hosts[&name].intent.planned_turn.as_deref() != turn.as_ref() {
                 self.amend(&name, |intent| intent.planned_turn = turn.map(Arc::new));
@@ -283,11 +300,19 @@ impl Fleet {
 
     /// The fleet as it will be once its passing troubles have passed.
     fn outlook(&self) -> Snapshot<'_> {
+        static NO_FAILURES: LazyLock<HashMap<String, Vec<FailedMoves>>> =
+            LazyLock::new(HashMap::new);
         let mut snapshot = self.snapshot(self.now_ms);
+        if !self.is_rolling() {
+            snapshot.failed_moves = &NO_FAILURES;
+        }
         for (seen, (name, host)) in snapshot.hosts.iter_mut().zip(&self.hosts) {
             seen.turn = host.intent.planned_turn.as_deref();
-            if self.is_in_grace(name) {
+            let is_in_grace = self.is_in_grace(name);
+            if is_in_grace {
                 (seen.reachable, seen.hindrance) = (host.report.is_some(), None);
+            }
+            if is_in_grace || !self.is_rolling() {
                 let may_move_soon = |vm: &planner::Vm| {
                     host.live_copy(&vm.name).is_some_and(|copy| copy.spec.may_move_soon())
                 };

@@ -126,7 +126,11 @@ impl Fleet {
         let sum = |bytes: fn(&Wanted) -> u64| seeds.iter().map(bytes).fold(0, u64::saturating_add);
         Ok(Preparation {
             state: match preparation.end {
-                None if counts.fresh + counts.refused < seeds.len() => PreparationState::Copying,
+                None if counts.fresh + counts.refused < seeds.len()
+                    || self.preparing.is_provisional =>
+                {
+                    PreparationState::Copying
+                }
                 None => PreparationState::Ready,
                 Some(End::Used) => PreparationState::Used,
                 Some(End::Cancelled) => PreparationState::Cancelled,
@@ -137,7 +141,9 @@ impl Fleet {
             expires_ms: preparation.expires_ms,
             bandwidth: preparation.bandwidth,
             hosts: self.hosts_where(|host| host.intent.is_prepared),
-            unplanned: self.hosts_where(|host| host.intent.is_prepared && is_unplanned(host)),
+            unplanned: self.hosts_where(|host| {
+                host.intent.is_prepared && is_unplanned(host, preparation.rollout.is_some())
+            }),
             counts,
             total_bytes: sum(|seed| seed.total_bytes),
             stale_bytes: sum(|seed| seed.stale_bytes),
@@ -376,10 +382,11 @@ impl Fleet {
     }
 }
 
-/// Whether a host that waits for its turn has none, or a drain's turn leaves a VM behind.
-fn is_unplanned(host: &HostRecord) -> bool {
+/// Whether a host that waits for its turn has none, or a drain's turn leaves a VM with local disks behind.
+fn is_unplanned(host: &HostRecord, is_for_rollout: bool) -> bool {
     let Some(turn) = &host.intent.planned_turn else { return !host.is_out() };
     let has_leg = |name: &String| turn.legs.iter().any(|leg| leg.vm == *name);
     let mut vms = host.occupancy.vms().iter();
-    vms.any(|vm| vm.mobility == Mobility::Movable && !has_leg(&vm.name))
+    !is_for_rollout
+        && vms.any(|vm| !(vm.disks.is_empty() || is_moving(vm.mobility) || has_leg(&vm.name)))
 }
