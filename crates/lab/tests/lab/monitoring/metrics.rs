@@ -101,6 +101,10 @@ fn prometheus_follows_a_move_and_alerts_on_a_dead_host() {
         await_true(r#"decant_exposed_vms{kernel="99"} == 1 and on() decant_exposed_hosts == 2"#);
         await_true("decant_kernel_hosts == on(kernel) sum by(kernel) (decant_agent_kernel_info)");
         testbed.insist(async |api| api.pause_rollout().await).unwrap();
+        let goal = decant_api::preparation::PreparationGoal::Rollout(start.into());
+        let prepare = decant_api::preparation::StartPreparation { goal, terms: Default::default() };
+        testbed.insist(async |api| api.prepare(&prepare).await).unwrap();
+        await_true("count(decant_seeds == 0) == 5");
         let guest = testbed.log.read().running("vm").unwrap().hello.pid;
         run(Command::new("sh").args(["-c", &format!("kill -KILL {guest}")]));
         await_true(r#"ALERTS{alertname="DecantVmDown", vm="vm", host="b", state="failed"}"#);

@@ -142,6 +142,13 @@ fn the_controller_is_as_its_document_says() {
         for path in ["consolidate/dry-run", "consolidate"] {
             api.call(&format!("POST /v2/{path}"), json!({ "max_hosts": 1 }));
         }
+        api.exchange("GET /v2/preparation", NONE, 404);
+        api.call("POST /v2/preparation", json!({ "goal": { "drain": "a" } }));
+        api.call("GET /v2/preparation", NONE);
+        api.call("POST /v2/preparation/cancel", NONE);
+        for path in ["clean/dry-run", "clean"] {
+            api.call(&format!("POST /v2/hosts/a/{path}"), json!({ "older_than_ms": 1 }));
+        }
         api.exchange("POST /v2/rebalance/abort", NONE, 404);
         for path in ["rebalance/dry-run", "rebalance"] {
             api.call(&format!("POST /v2/{path}"), json!({ "goal": "back", "ago_ms": 1 }));
@@ -243,6 +250,17 @@ fn an_agent_is_as_its_document_says() {
             "timeout_ms": 1, "trial_ms": 1,
         });
         api.exchange("POST /v2/steps", step, 400);
+        let seed = json!({ "id": "8", "ticket": "", "vm": other, "source": "a", "destination": "a", "keep_s": 1 });
+        api.exchange("POST /v2/incoming-seed", seed.clone(), 400);
+        api.exchange(
+            "POST /v2/outgoing-seed",
+            json!({ "order": seed, "address": "127.0.0.1:1" }),
+            400,
+        );
+        api.exchange("DELETE /v2/seeds/other", NONE, 400);
+        api.call("GET /v2/set-aside", NONE);
+        api.exchange("POST /v2/set-aside/remove", json!({ "path": "/old", "left_by": "8" }), 400);
+        api.exchange("GET /v2/domains/1/lineage", NONE, 409);
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
         api.call("POST /v2/incoming-disks", disks);
