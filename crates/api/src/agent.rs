@@ -165,6 +165,9 @@ pub struct MemoryPools {
 pub struct Definitions {
     /// Those that are defined, and do not run.
     pub shut_off: Vec<String>,
+    /// Those of them that have crashed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crashed: Vec<String>,
     /// Those that run, and would be gone after a shutdown.
     pub transient: Vec<String>,
     /// Why one that does not run, or storage that it serves, keeps the host from being drained, and what to do.

@@ -121,9 +121,19 @@ impl Connection {
     /// Whether a domain is shut off, and was neither destroyed nor migrated, and has not crashed.
     pub fn was_shut_down(&mut self, domain: &Domain) -> Result<bool, Error> {
         const SHUT_OFF_BY_SHUTDOWN: (u32, u32) = (5, 1);
+        Ok(self.state_and_reason(domain)? == SHUT_OFF_BY_SHUTDOWN)
+    }
+
+    /// Whether a domain is shut off because its QEMU has died, or its guest has panicked.
+    pub fn has_crashed(&mut self, domain: &Domain) -> Result<bool, Error> {
+        const SHUT_OFF_BY_CRASH: (u32, u32) = (5, 3);
+        Ok(self.state_and_reason(domain)? == SHUT_OFF_BY_CRASH)
+    }
+
+    fn state_and_reason(&mut self, domain: &Domain) -> Result<(u32, u32), Error> {
         let reply = self.call(GET_STATE, domain.encode().u32(0))?;
         let mut reply = Decoder::new(&reply);
-        Ok((reply.u32()?, reply.u32()?) == SHUT_OFF_BY_SHUTDOWN)
+        Ok((reply.u32()?, reply.u32()?))
     }
 
     /// A domain's XML, with its passwords.

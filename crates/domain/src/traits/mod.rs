@@ -222,10 +222,13 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
     };
     let inactive = libvirt.inactive_domains().ok()?;
     let drain_blocker = crate::suspended::drain_blocker(libvirt, &inactive).ok()?;
+    let crashed = inactive.iter().filter(|domain| libvirt.has_crashed(domain).unwrap_or(false));
+    let crashed = names(crashed.cloned().collect());
     let mut shut_off = names(inactive);
     shut_off.retain(|it| it != crate::workarounds::definition_probe::NAME);
     Some(Definitions {
         shut_off,
+        crashed,
         transient: names(libvirt.transient_domains().ok()?),
         drain_blocker,
     })

@@ -105,6 +105,7 @@ pub struct Fleet {
     /// What the rollout's schedule allowed at the last step.
     curfew: Curfew,
     watch: jobs::rollout::relapses::Watch,
+    casualties: jobs::rollout::casualties::Casualties,
     /// See [`Self::set_clock_offset`].
     clock_offset_ms: i64,
     /// See [`Self::note_time`].
@@ -168,6 +169,7 @@ impl Fleet {
             gate: Default::default(),
             curfew: Curfew::default(),
             watch: jobs::rollout::relapses::Watch::default(),
+            casualties: Default::default(),
             clock_offset_ms: 0,
             noted_ms: 0,
             due_hooks: Vec::new(),
@@ -265,6 +267,7 @@ impl Fleet {
         self.end_silence(&name);
         if is_same_boot {
             self.note_vanished(&name, &vms_gone);
+            self.note_ended_guests(&name, &report.vms, &vms_gone);
         }
         if self.hosts[&name].intent.capacity_mib.is_none() {
             self.amend(&name, |intent| intent.capacity_mib = Some(report.capacity_mib));
@@ -364,6 +367,7 @@ impl Fleet {
         self.learn_from_outcomes(now_ms);
         self.advance_consolidation();
         self.watch_patched_hosts(now_ms);
+        self.count_casualties();
         let handovers = self.advance_rollout(now_ms);
         let shutdowns = self.advance_shutdowns();
         self.advance_preparation();

@@ -66,6 +66,29 @@ fn assert_relapsed(script: &Script) {
 }
 
 #[test]
+fn a_guest_that_crashes_on_a_patched_host_counts_once_and_one_that_is_shut_off_does_not() {
+    for has_crashed in [false, true] {
+        let mut script = half_patched();
+        b_says(&mut script, "second", 0, false);
+        script.step();
+        let mut report = script.report("b", None, None);
+        (report.boot_id, report.soft_reboots) = ("second".into(), Some(0));
+        let (shut_off, crashed) =
+            (vec!["guest".into()], Vec::from_iter(has_crashed.then(|| "guest".into())));
+        report.traits = Some(Default::default());
+        report.definitions =
+            Some(decant_api::agent::Definitions { shut_off, crashed, ..Default::default() });
+        for _ in 0..2 {
+            script.fleet.handle_report(report.clone());
+            script.step();
+        }
+        let rollout = script.fleet.rollout().unwrap();
+        let is_paused = matches!(rollout.state, State::Paused { .. });
+        assert_eq!((rollout.failures, is_paused), (has_crashed.into(), has_crashed));
+    }
+}
+
+#[test]
 fn a_reboot_fails_a_patched_host() {
     for (boot_id, soft_reboots) in [("third", 0), ("second", 1)] {
         for is_taken_over in [false, true] {

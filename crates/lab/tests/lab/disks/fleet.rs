@@ -148,6 +148,37 @@ fn a_prepared_rollout_sends_each_domain_to_its_seed_and_can_be_cleaned_up_after(
 }
 
 #[test]
+fn a_domain_that_crashes_on_a_patched_host_pauses_the_rollout() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        let (rig, testbed) = (&hosts.0, &hosts.0.testbed);
+        ["web", "db"].iter().try_for_each(|name| hosts.boot(name, 1))?;
+        hosts.start_agents(&["web", "db"])?;
+        hosts.command::<serde_json::Value>("rollout start --no-doctor --no-reboot --no-wait")?;
+        let await_failures = |stage, count| {
+            rig.retry("the rollout", || {
+                let rollout = testbed.insist(async |api| api.rollout().await)?;
+                let is_paused = matches!(rollout.state, State::Paused { .. });
+                let is_there =
+                    rollout.hosts.iter().map(|host| decant_api::word(&host.stage)).eq(stage);
+                ensure!(
+                    is_there && (rollout.failures, is_paused) == (count, count > 0),
+                    "{rollout:?}"
+                );
+                Ok(())
+            })
+        };
+        await_failures(["waiting", "patching"], 0)?;
+        testbed.insist(async |api| api.patch_done("b").await)?;
+        await_failures(["patching", "patched"], 0)?;
+        ["web", "db"].iter().try_for_each(|name| hosts.expect_on(name, "b"))?;
+        rig.virsh("b", "destroy db")?;
+        rig.run("b", &format!("kill -9 {}", rig.pid("b", "web")?))?;
+        await_failures(["patching", "patched"], 1)
+    });
+}
+
+#[test]
 fn an_old_disk_is_removed_only_while_its_guest_runs_on_what_came_of_it() {
     in_sandbox(|options| {
         let hosts = Hosts::start(options)?;

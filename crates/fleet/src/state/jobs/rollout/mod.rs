@@ -2,6 +2,7 @@
 
 pub(in crate::state) mod archive;
 pub(in crate::state) mod calendar;
+pub(in crate::state) mod casualties;
 pub(in crate::state) mod checks;
 pub(in crate::state) mod gate;
 pub(in crate::state) mod hooks;

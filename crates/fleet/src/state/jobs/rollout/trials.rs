@@ -209,8 +209,12 @@ impl Fleet {
         self.is_rolling() && self.policy().checks.canaries > 0
     }
 
+    pub(super) fn is_on_trial(&self, host: &HostRecord) -> bool {
+        host.is_patched() && !host.is_proven() && self.has_trials()
+    }
+
     pub(in crate::state) fn trust(&self, host: &HostRecord) -> Trust {
-        match host.is_patched() && !host.is_proven() && self.has_trials() {
+        match self.is_on_trial(host) {
             true if host.intent.turn.is_canary => Trust::Canary,
             true if host.occupancy.vms().is_empty() => Trust::Untried,
             false if host.intent.turn.stays_in_service && self.is_rolling() => Trust::FellBack,
