@@ -37,6 +37,8 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
+- [Copying ahead](copying-ahead.md): how a rollout is planned hours before, and follows that plan when hosts fail; and what `host clean` takes for proof.
+- [Huge pages by size and node](huge-pages-by-node.md).
 - [Keeping seeds](keeping-seeds.md): after a failure, on the way back and ahead; what may be overwritten, and when a bitmap is trusted.
 - [Hashing a base once](hashing-bases.md): on both hosts at a time, and kept under the change time.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.

@@ -24,6 +24,9 @@ The limit holds moves back, and closes no host. Had it opened only some hosts, t
 **A mistake.** The first version held only the moves of hosts that were out already. A host's first moves start in the plan that takes it out, so 13 hosts crashed in the test, in place of 8.
 
 **A worse one.** The trial watched only the host. A canary whose guests died while it stayed up was empty again, so it was refilled, and then proven: 12 of 12 VMs died, and the rollout said that it had patched every host.
-Each trial now follows its guests by name, from the end of their moves. A suspended domain is no longer sent, since it proves nothing and failed a good canary. Guests that die after a host is proven are still not counted.
+Each trial now follows its guests by name, from the end of their moves. A suspended domain is no longer sent, since it proves nothing and failed a good canary. 
+
+**After the proof,** a guest's death did not count at all, so a kernel that kills a guest an hour could reach every host. Failing a host once half of its guests had vanished was considered, and dropped: a tenant's nightly shutdown looks the same, and would pause the night.
+libvirt knows why a domain is off, so agents now list those that crashed, and each such death on a patched host is one lost VM. Transient domains leave no reason, and a guest that only hangs is not seen.
 
 **Tests.** `simulator/trial_tests.rs`, and `a_canary_is_judged_under_a_guest_and_its_crash_costs_no_other` with real domains.

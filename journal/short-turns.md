@@ -58,7 +58,7 @@ Minutes, with 5% spare. The first three rows are seeds 1 and 2, or 2 alone, at a
 
 - **A zone takes twelve waves, where its floor has eleven.** Each CPU generation lives on its own spare memory, and headroom and lost hosts leave one of them 35 places of 40 for every 400 hosts. Its last hosts go alone.
 - **The last wave is a third full.** The one before it could leave some hosts for later, and use their room to drain all that are left by two thirds. By arithmetic that saves 4%. It needs hosts that are partly drained and hold no booking, and was not built.
-- **Local disks** are copied in the move, at 3.4 Gbit/s each, while the VM's RAM is booked. A host's biggest disk sets its turn, and its link idles for half of it. Only copies made ahead can meet that aim.
+- **Local disks** are copied in the move, at 3.4 Gbit/s each, while the VM's RAM is booked. A host's biggest disk sets its turn, and its link idles for half of it. Only [copies made ahead](copying-ahead.md) can meet that aim.
 
 ## The model
 
