@@ -43,8 +43,10 @@ pub enum LogUse {
     #[default]
     Auto,
     /// All for which it works.
-    // Off because it calls QEMU's internals for domains that can do without. journal/qemus-dirty-log.md
-    // has what it gains, and when to turn it on.
+    // Costs a KVM guest one fault for a written page, where page tables cost two, and needs no hashing.
+    // Off because it calls QEMU's internals for domains that can do without, and stops their balloons.
+    // Turn it on if `bench drain --qemu-log always` loses less work on your hosts. See
+    // journal/qemus-dirty-log.md.
     Always,
     /// None. QEMU's stream carries those that need it.
     Never,
