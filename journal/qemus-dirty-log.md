@@ -31,7 +31,8 @@ These come from reading QEMU 7.2, 10.0 and its development branch.
   Pages are then protected chunk by chunk just before they are read, as by page tables.
 - **Its flag was `calc-dirty-rate`'s,** whose end switched the log off. The migration's flag has the opposite hazard: an agent that wakes from a freeze could take bits from `virsh migrate`, or stop its log. The library asks under the lock whether QEMU is migrating.
 - **The log has no discards.** A page that the balloon frees would stay as it was on the destination. That harms no guest, but the sample would take it for a miss. So the library forbids discards while the log is on, as VFIO does.
-- **An emulated vCPU can race a read of the log,** and keep a TLB entry that writes unnoted until the next read. So under TCG each scan reads twice, and keeps what the second finds.
+- **An emulated vCPU can race a read of the log,** and keep a TLB entry that writes unnoted until the next read. So under TCG each sync reads all RAM twice, and what the second read finds stays dirty.
+  At first each scan did that for its own chunks. But a read waits for every vCPU, so a throttled guest fell from 16,000 pages sent a second to 950, and never converged.
 
 ## The guards
 
@@ -49,3 +50,17 @@ A source learns only at the handshake that its destination is 0.3.0, which compa
 
 A fault on one fetches nothing. Such a guest finishes in precopy, so the push is on its way, and a fetch would also ask for the clean pages. If only the destination has such pages, by its default size, a load that touches RAM times the pause out, and the guest stays.
 
+## For every domain?
+
+[A big, hot guest](cost-of-precopy.md) loses 0.8 s of work, mostly to two faults for each page that goes over to tracking by page. KVM's log has one, and needs no hashing. So we expected `qemu_log = "always"` to lose less.
+
+`bench drain --workload FILE --destinations 1 --shrink 10 --cores 0`, with the guest of 40 GiB, ran both trackers side by side on 32 cores with a load of 70. No run had a wrong page.
+
+| | lost work, s | ratio | pause, ms | postcopy, ms | CPU-s a GiB |
+| --- | --- | --- | --- | --- | --- |
+| Page tables | 1.88, 3.46, 2.19, 1.15 | 1.29, 1.28, 1.25, 1.27 | 64, 125, 86, 85 | 41, 177, 50, 54 | 3.9, 3.8, 3.8, 3.8 |
+| QEMU's log | 3.01, 4.79, 2.21, 1.16 | 1.35, 1.26, 1.25, 1.28 | 110, 205, 71, 127 | 150, 71, 59, 88 | 3.7, 3.5, 3.4, 3.8 |
+
+The load took most of that work, so these cannot show a gain of half a second. They show no large one.
+
+**The default stays `auto`.** The log has costs that are certain: code in every tenant's QEMU, a sample to read in each pause, and a balloon that frees nothing during a move.
