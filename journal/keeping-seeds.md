@@ -34,6 +34,8 @@ The destination names a *version*, if its seal holds. The source trusts its bitm
   We meant to use libvirt's reason for the pause, but Finish sets that to `user`.
 - **A pass that fails keeps the earlier version.** It has written only what the disk held at some time since, and each block in which that differs is in the bitmap. Otherwise each reboot of a destination in mid-pass would have both hosts read the disk.
   A failed move does not keep it, since a mirror of the whole disk may zero its target first.
+- **A stranger's write during a pass was sealed in,** as the soak found: the pass's own writes hide it from the change time. QEMU's locks would stop only QEMU's tools. So the pass has fanotify name each process that closes the file after opening it for writing,
+  and a lease shows one that still has it. inotify names no process, and counting any open would never let a seed be fresh in a pool that libvirt refreshes.
 - A qcow2 seed with no seal goes through `qemu-img check`. Two clusters in one place would not show in their digests until the second was written.
 
 ## Copies ahead

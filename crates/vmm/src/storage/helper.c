@@ -12,6 +12,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/fanotify.h>
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
@@ -22,7 +23,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE, WATCH_WRITERS, NEXT_WRITER };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -241,6 +242,21 @@ static long lease(const char *link, int kind)
     return is_granted;
 }
 
+static long watch_writers(const char *link)
+{
+    int fd = fanotify_init(FAN_CLASS_NOTIF | FAN_NONBLOCK, O_RDONLY);
+    return fd < 0 || fanotify_mark(fd, FAN_MARK_ADD, FAN_CLOSE_WRITE, AT_FDCWD, link) < 0 ? -1 : fd;
+}
+
+static long next_writer(int fd)
+{
+    struct fanotify_event_metadata event;
+    if (read(fd, &event, sizeof event) < 0)
+        return -1;
+    close(event.fd);
+    return event.mask & FAN_Q_OVERFLOW ? 0 : event.pid;
+}
+
 static long serve(int fd, int64_t number, char *path)
 {
     struct flock lock = { .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1 };
@@ -264,6 +280,8 @@ static long serve(int fd, int64_t number, char *path)
     case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
     case EVENTS: return events(fd);
     case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path, number);
+    case WATCH_WRITERS: sprintf(path, "/proc/self/fd/%d", fd); return watch_writers(path);
+    case NEXT_WRITER: return next_writer(fd);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

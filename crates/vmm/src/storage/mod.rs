@@ -63,6 +63,8 @@ enum Operation {
     Watch,
     Events,
     Lease,
+    WatchWriters,
+    NextWriter,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -268,6 +270,23 @@ impl Storage {
     /// `false` only if no process of this host has the file open, this helper included.
     pub fn may_be_open(&self, file: Handle) -> io::Result<bool> {
         self.on(Operation::Lease, file, libc::F_WRLCK.into()).map(|is_granted| is_granted == 0)
+    }
+
+    /// Has the kernel note each process that closes a file which it had open for writing, or mapped so.
+    pub fn watch_writers(&self, file: Handle) -> io::Result<Handle> {
+        self.on(Operation::WatchWriters, file, 0).map(Handle)
+    }
+
+    /// The processes that such a [watch](Self::watch_writers) has noted since it was last asked. 0 stands for
+    /// any that it cannot name.
+    pub fn writers(&self, watch: Handle) -> io::Result<BTreeSet<u32>> {
+        let mut all = BTreeSet::new();
+        loop {
+            match self.on(Operation::NextWriter, watch, 0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(all),
+                pid => all.insert(pid? as u32),
+            };
+        }
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.

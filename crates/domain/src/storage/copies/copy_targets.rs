@@ -86,6 +86,8 @@ pub(crate) struct OlderCopy {
     pub file: PathBuf,
     /// Set if it provably has the disk's contents of that version, or later ones.
     pub version: Option<MigrationId>,
+    /// Its [`write_stamp`] from before that was found.
+    pub write_stamp: String,
     /// The backing file that its header names, and in what format.
     pub backing: Option<(PathBuf, String)>,
 }
@@ -414,6 +416,16 @@ impl Target {
             fs::remove_file(&self.real)?;
         }
         Ok(())
+    }
+}
+
+impl OlderCopy {
+    /// Fails if it has been written to since it was examined.
+    pub fn check_unwritten(&self) -> io::Result<()> {
+        match write_stamp(&self.file)? == self.write_stamp {
+            true => Ok(()),
+            false => Err(io::Error::other("someone wrote to its seed just now")),
+        }
     }
 }
 

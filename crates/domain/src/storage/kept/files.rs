@@ -79,12 +79,13 @@ pub(super) fn examine(seed: &Seed, wanted: &Wanted) -> io::Result<Option<(PathBu
     }
 }
 
-/// Makes a seed like a new file, but for its contents. It breaks the seal.
-pub(super) fn groom(seed: &Seed) -> io::Result<()> {
-    if seed.format == "qcow2" && Header(&read_start(seed)?).has_bitmaps() {
+/// Makes a seed like a new file, but for its contents. It breaks the seal, and says whether it has written.
+pub(super) fn groom(seed: &Seed) -> io::Result<bool> {
+    let has_bitmaps = seed.format == "qcow2" && Header(&read_start(seed)?).has_bitmaps();
+    if has_bitmaps {
         Alone::new(&seed.file, "qcow2", false).remove_bitmaps()?;
     }
-    forget_labels(&seed.file)
+    forget_labels(&seed.file).map(|()| has_bitmaps)
 }
 
 /// Keeps every QEMU out of a partial copy, which libvirt has given to their user.

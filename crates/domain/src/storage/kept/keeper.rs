@@ -26,7 +26,8 @@ use super::{files, now_ms};
 use crate::Libvirt;
 use crate::durable::PRIVATE;
 use crate::inventory::real_paths::read_header;
-use crate::storage::copies::copy_targets::{Place, Target};
+use crate::storage::copies::copy_targets::{OlderCopy, Place, Target};
+use crate::storage::copies::long_reads::write_stamp;
 use crate::storage::copies::space::Booking;
 use crate::storage::error::DiskError;
 use crate::storage::files::own_files::{OwnFiles, partial_name};
@@ -196,13 +197,18 @@ impl Shared {
         };
         let put =
             |seed: &Seed| register::update(&self.domain, |register| register.put(seed.clone()));
+        older.iter().try_for_each(OlderCopy::check_unwritten)?;
         put(&seed)?;
+        let mut stamp = older.as_ref().map(|older| older.write_stamp.clone());
         let holding = if let Some(earlier) = &earlier {
             partial
                 .is_none()
                 .then(|| OwnFiles::of_host().adopt(&earlier.file, &seed.file))
                 .transpose()?;
-            files::groom(&seed).and_then(|()| files::disown(&seed.file))?;
+            if files::groom(&seed)? {
+                stamp = None;
+            }
+            files::disown(&seed.file)?;
             Holding::Older(version)
         } else {
             let make =
@@ -217,7 +223,8 @@ impl Shared {
             put(&seed)?;
             if chain.is_empty() { Holding::Zeros } else { Holding::Base }
         };
-        Ok((Opening { seed, bytes: wanted.bytes, chain, version }, holding))
+        let write_stamp = stamp.map_or_else(|| write_stamp(&seed.file), Ok)?;
+        Ok((Opening { seed, bytes: wanted.bytes, chain, version, write_stamp }, holding))
     }
 }
 

@@ -115,6 +115,7 @@ impl Loan {
         let Some((file, stat)) = files::find(storage, &seed.file, &seed.place) else {
             return refuse("it has gone");
         };
+        let write_stamp = write_stamp(&seed.file)?;
         let sealed = if let State::Sealed { seal, .. } = &seed.state { Some(seal) } else { None };
         let now = match self.claim.is_some() || seed.is_device() {
             true => Seal::of(&seed.file, sealed)?,
@@ -149,7 +150,7 @@ impl Loan {
                 Alone::new(&seed.file, "qcow2", seed.is_device()).check()?;
             }
         }
-        Ok(OlderCopy { file: seed.file.clone(), version, backing })
+        Ok(OlderCopy { file: seed.file.clone(), version, write_stamp, backing })
     }
 
     /// A partial copy that is of no use would only take the space of the new one.
@@ -162,13 +163,14 @@ impl Loan {
 
     /// Call it before the `target` is claimed, which gives its seed the disk's name.
     pub fn lend(&self, target: &Target) -> io::Result<()> {
-        let Some(OlderCopy { version, .. }) = target.older.clone() else { return Ok(()) };
+        let Some(older) = &target.older else { return Ok(()) };
+        let version = older.version;
         let seed = self.seed_for(&target.wanted).ok_or(io::ErrorKind::NotFound)?;
         tracing::info!(vm = self.domain.name, path = ?seed.file, ?version, "a copy starts from a seed");
         if seed.is_device() {
             return Ok(());
         }
-        files::groom(&seed)?;
+        older.check_unwritten().and_then(|()| files::groom(&seed))?;
         let (real, write_stamp) = (target.real.clone(), write_stamp(&seed.file)?);
         let seed = Seed { state: State::Lent { real, write_stamp, version }, ..seed };
         register::update(&self.domain, |register| register.put(seed))

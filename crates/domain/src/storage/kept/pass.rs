@@ -16,13 +16,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use decant_libvirt::{Domain, Uuid};
+use decant_sabotage::Sabotage;
 use decant_vmm::blocks::{BlockFlows, DiskReader, DiskWriter, Intake, Ticket};
+use decant_vmm::storage::{Handle, Storage};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use super::claim::Claim;
 use super::register::{self, Seed, State, Version};
 use super::seal::Seal;
+use crate::storage::copies::long_reads::write_stamp;
 use crate::storage::copies::space::is_short;
 use crate::storage::nbd::{Client, Pool};
 use crate::storage::seed::tap::REQUEST_TIMEOUT;
@@ -49,13 +52,29 @@ pub(super) struct Opening {
     pub chain: Vec<(PathBuf, String)>,
     /// The version that it has had so far.
     pub version: Option<Version>,
+    /// Its [`write_stamp`] when it was known to hold what its source is told.
+    pub write_stamp: String,
 }
 
 struct Pass {
     domain: Domain,
     intake: Arc<dyn Intake>,
-    disks: Vec<(Opening, Arc<SeedWriter>, Option<Server>)>,
+    disks: Vec<OpenSeed>,
     _claim: Claim,
+}
+
+struct OpenSeed {
+    opening: Opening,
+    writer: Arc<SeedWriter>,
+    server: Option<Server>,
+    watch: WriterWatch,
+}
+
+/// Tells whether anyone else has had a seed open for writing. The pass's own writes hide that from the seal.
+struct WriterWatch {
+    storage: Storage,
+    file: Handle,
+    watch: Handle,
 }
 
 /// Stops short of its file system's margin, and remembers any failure.
@@ -81,6 +100,10 @@ pub(super) fn open(
     let mut disks = Vec::new();
     for opening in seeds {
         let Seed { file: path, format, .. } = &opening.seed;
+        let watch = WriterWatch::start(path)?;
+        if write_stamp(path)? != opening.write_stamp {
+            return Err(foreign_write(path));
+        }
         let open =
             || File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
         let server =
@@ -91,9 +114,9 @@ pub(super) fn open(
         });
         let writer = Writer::open(opening.bytes, Some((open()?, format)), export, None)?;
         let writer = SeedWriter { writer, file: open()?, has_failed: false.into() };
-        disks.push((opening, Arc::new(writer), server));
+        disks.push(OpenSeed { opening, writer: Arc::new(writer), server, watch });
     }
-    let writers = disks.iter().map(|(_, writer, _)| writer.clone() as _).collect();
+    let writers = disks.iter().map(|disk| disk.writer.clone() as _).collect();
     let intake = flows.expect(source, writers).map_err(io::Error::other)?;
     let ticket = intake.ticket();
     PASSES
@@ -118,7 +141,7 @@ pub(super) fn end(uuid: Uuid) {
 pub(super) fn end_unwanted() {
     end_if(|pass| {
         pass.intake.silence() > SILENCE_TIMEOUT
-            || pass.disks.iter().any(|(_, writer, _)| is_short(&writer.file))
+            || pass.disks.iter().any(|disk| is_short(&disk.writer.file))
     });
 }
 
@@ -141,12 +164,20 @@ impl Pass {
     /// recording has each block in which that differs, so the earlier version still holds.
     fn close(self, version: Option<Version>) -> io::Result<()> {
         self.intake.close();
-        for (Opening { seed, version: earlier, .. }, writer, server) in self.disks {
+        let mut outcome = Ok(());
+        for OpenSeed { opening, writer, server, watch } in self.disks {
+            let Opening { seed, version: earlier, .. } = opening;
+            let own = [Some(std::process::id()), server.as_ref().map(|server| server.child.id())];
             let is_sound = writer.flush().is_ok() && !writer.has_failed.load(Relaxed);
             drop(writer);
             server.map_or(Ok(()), Server::finish)?;
-            let version = version.or(earlier).filter(|_| is_sound);
+            // First, since it shows any write that comes too late for the watch.
             let seal = Seal::of(&seed.file, None)?;
+            let has_others = watch.has_seen_others(&own)? && !Sabotage::ChangedSeedTrusted.is_on();
+            if has_others {
+                outcome = Err(foreign_write(&seed.file));
+            }
+            let version = version.or(earlier).filter(|_| is_sound && !has_others);
             let seal_it = |register: &mut register::Register| {
                 let own = register.seeds.iter_mut().filter(|own| own.file == seed.file);
                 own.for_each(|own| {
@@ -156,8 +187,30 @@ impl Pass {
             };
             register::update(&self.domain, seal_it)?;
         }
-        Ok(())
+        outcome
     }
+}
+
+impl WriterWatch {
+    fn start(path: &Path) -> io::Result<Self> {
+        let storage = Storage::spawn()?;
+        let file = storage.find(path)?;
+        let unwatched =
+            |error| io::Error::other(format!("cannot watch a seed by fanotify: {error}"));
+        Ok(Self { watch: storage.watch_writers(file).map_err(unwatched)?, file, storage })
+    }
+
+    /// Call it once the pass's `own` processes have closed the file. Another writer still has it open, or has
+    /// closed it.
+    fn has_seen_others(&self, own: &[Option<u32>]) -> io::Result<bool> {
+        let is_open = self.storage.may_have_writer(self.file)?;
+        Ok(is_open
+            || self.storage.writers(self.watch)?.iter().any(|&pid| !own.contains(&Some(pid))))
+    }
+}
+
+fn foreign_write(seed: &Path) -> io::Error {
+    io::Error::other(format!("someone else may have written to `{}`", seed.display()))
 }
 
 impl SeedWriter {

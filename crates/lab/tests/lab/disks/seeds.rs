@@ -535,6 +535,26 @@ fn a_seed_that_someone_has_written_to_is_compared() {
     sound(is_damaged);
 }
 
+fn is_damaged_in_a_pass(setting: Setting<'_>) -> Result<()> {
+    let site = Site::start(Kind::Raw, setting, "")?;
+    site.decant("host drain a --prepare --bandwidth 160mbit --no-wait")?;
+    // The file grows until the pass has ended.
+    let blocks = || anyhow::Ok(site.run("b", "stat -c %b web.decant-partial-*")?.parse::<u64>()?);
+    site.hosts
+        .0
+        .retry("the copy to begin", || (blocks()? > 0).then_some(()).context("it is empty"))?;
+    site.run("b", "echo stray | dd of=$(ls web.decant-partial-*) bs=1M seek=200 conv=notrunc")?;
+    ensure!(blocks()? * 512 < DATA_MIB * MIB, "the pass has ended too soon");
+    site.decant("preparation watch")?;
+    ensure!(site.migrate("b")? <= LITTLE);
+    Ok(())
+}
+
+#[test]
+fn a_seed_that_someone_writes_to_in_a_pass_is_compared() {
+    sound(is_damaged_in_a_pass);
+}
+
 fn is_overtaken(setting: Setting<'_>) -> Result<()> {
     let site = Site::start(Kind::Raw, setting, "")?;
     site.decant("host drain a --prepare --bandwidth 80mbit --no-wait")?;
@@ -608,6 +628,7 @@ macro_rules! planted {
 
 planted! {
     planted_trust_in_a_changed_seed: "ChangedSeedTrusted", "the copy is wrong", is_damaged;
+    planted_trust_in_a_seed_that_changed_in_a_pass: "ChangedSeedTrusted", "the copy is wrong", is_damaged_in_a_pass;
     planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", restarts;
     planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", shrinks;
     planted_late_bitmap: "WayBackBitmapLate", "the copy is wrong", |setting| comes_back(Kind::Raw, setting);
