@@ -4,6 +4,12 @@
 
 **Choice.** One kind of thing, a *seed*, for all three cases, and two questions that are answered apart (`storage/kept/rules.rs`): may it be overwritten, and what does it lack? The second always has a safe answer, digests, so every doubt about a bitmap costs only time. The first has none, so every doubt leaves the file alone.
 
+| `decant-lab bench disks`, 2 GiB, 500 writes a second; one run each | bytes sent, of the data |
+| --- | --- |
+| After a cancel at 90% | 21.5%; 14.2% of 6 GiB. About 0.25 GB beyond the missing tenth goes again at either size, probably what was in flight. |
+| The way back | 0.9% |
+| A drain that was prepared | 1.0% |
+
 ## A seed is a partial copy that a register lists
 
 A failed move's file already had a name of decant's own, and was removed by a sweep. Now the sweep passes over what a register lists. So a crash needs no step of its own, a lost register removes the files, and so does 0.3.0 after a rollback.

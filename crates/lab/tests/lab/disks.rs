@@ -68,10 +68,11 @@ impl Hosts {
         metadata: &str,
         os: &str,
     ) -> Result<()> {
+        let machine = if self.0.has_debian_12() { "7.2" } else { "10.0" };
         let xml = format!(
             "<domain type='qemu'><name>{name}</name><memory unit='MiB'>64</memory>
                <metadata>{metadata}</metadata>
-               <os><type machine='pc-q35-10.0'>hvm</type>{os}</os><features><acpi/></features>
+               <os><type machine='pc-q35-{machine}'>hvm</type>{os}</os><features><acpi/></features>
                <devices>
                  <disk type='{kind}'>{disk}<target dev='vda' bus='virtio'/></disk>
                </devices>

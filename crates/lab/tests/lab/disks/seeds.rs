@@ -337,6 +337,25 @@ fn the_way_back_onto_a_volume_needs_no_zeroing() {
     sound(|setting| comes_back(Kind::Volume, setting));
 }
 
+#[test]
+fn the_way_back_goes_by_a_bitmap_under_debian_12() {
+    sound(|setting| comes_back(Kind::Overlay, under("bookworm", setting)));
+}
+
+#[test]
+fn an_overlay_is_copied_ahead_under_debian_12() {
+    sound(|setting| is_copied_ahead(Kind::Overlay, under("bookworm", setting)));
+}
+
+#[test]
+fn the_way_back_goes_by_a_bitmap_under_debian_testing() {
+    sound(|setting| comes_back(Kind::Raw, under("forky", setting)));
+}
+
+fn under<'a>(suite: &str, (options, bug): Setting<'a>) -> Setting<'a> {
+    (Options { debian: vec![suite.into()], ..options }, bug)
+}
+
 /// The guest leaves `a`, the tenant does something on `b`, and the guest comes back.
 fn comes_back_after(tenant: &str, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(Kind::Qcow2, setting, "")?;
