@@ -1,5 +1,8 @@
 #!/usr/bin/env -S PYTHONPATH=checks/findings/proxy python3 -B
-"""odd-size.py: moves a guest whose raw disk has `cache='none'`, ends in part of a 4 KiB block, and begins with a hole. It must live."""
+"""odd-size.py: moves a guest whose raw disk has `cache='none'`, ends in part of a 4 KiB block, and begins with a hole.
+
+The move must be refused, and go through once the advice has been followed.
+"""
 
 import random
 
@@ -23,8 +26,14 @@ def test() -> list[str]:
     # As the guest's discard of its first block would.
     domain.host.sh(f"fallocate --punch-hole --length 4096 {domain.local[0].path}")
     wait(lambda: "db" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
-    say(sh(f"{DECANT} vm migrate db --to {domain.other().name}", check=False))
-    return [] if any(host.state("db").startswith("running") for host in hosts) else ["the move has killed the guest"]
+    destination = domain.other()
+    migrate = f"{DECANT} vm migrate db --to {destination.name} 2>&1"
+    say(refusal := sh(migrate, check=False))
+    if not domain.host.state("db").startswith("running") or "virsh blockresize" not in refusal:
+        return ["the move was not refused"]
+    domain.tenant(f"blockresize db vda {(30 << 20) + 4096}B")
+    say(sh(migrate, check=False))
+    return [] if destination.state("db").startswith("running") else ["the disk does not move once it is resized"]
 
 
 rig.main(test)

@@ -34,6 +34,8 @@ pub struct Disk {
     pub is_shareable: bool,
     /// Whether QEMU ignores every flush (`cache='unsafe'`).
     pub ignores_flushes: bool,
+    /// Whether QEMU opens it with `O_DIRECT` (`cache='none'` or `'directsync'`).
+    pub bypasses_cache: bool,
     /// Whether QEMU may punch holes in its image (`discard='unmap'`).
     pub discards: bool,
     /// Whether its own image has `<encryption>`.
@@ -104,6 +106,7 @@ impl Disk {
             is_writable: children(disk, "readonly").next().is_none(),
             is_shareable: children(disk, "shareable").next().is_some(),
             ignores_flushes: attribute("driver", "cache") == Some("unsafe"),
+            bypasses_cache: matches!(attribute("driver", "cache"), Some("none" | "directsync")),
             discards: attribute("driver", "discard") == Some("unmap"),
             is_encrypted: (own.into_iter().chain([disk]))
                 .any(|it| children(it, "encryption").next().is_some()),

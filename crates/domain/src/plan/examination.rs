@@ -19,7 +19,8 @@ use crate::ledger::Place;
 use crate::storage::arriving::locate;
 use crate::storage::copies::config_drive;
 use crate::storage::marking::{
-    Marked, check_fit_to_leave, check_no_snapshot, find_originals, list_bitmaps,
+    Marked, check_ends_on_a_block, check_fit_to_leave, check_no_snapshot, find_originals,
+    list_bitmaps,
 };
 use crate::storage::network::source::redirect;
 use crate::storage::text;
@@ -52,6 +53,7 @@ impl Libvirt {
         check_no_sharer(plan, libvirt, domain).map_err(text)??;
         let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
         marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
+        marked.iter().try_for_each(|image| check_ends_on_a_block(&marks, image)).map_err(text)?;
         let originals = find_originals(&marks, &marked).map_err(text)?;
         if wishes.destination_xml.is_some() {
             redirect(marked.iter_mut().map(|marked| &mut marked.image), &facts.sent);

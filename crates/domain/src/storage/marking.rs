@@ -250,6 +250,29 @@ pub(crate) fn check_no_snapshot(
     }
 }
 
+/// Fails for a disk whose mirror can abort its QEMU. See `journal/bug-os1-odd-size-aborts-qemu.md`.
+pub(crate) fn check_ends_on_a_block(
+    marks: &Marks,
+    Marked { path, handling, .. }: &Marked,
+) -> io::Result<()> {
+    let Handling::Copied { disk, .. } = handling else { return Ok(()) };
+    if disk.format != "raw" || !disk.bypasses_cache || disk.image.is_none() {
+        return Ok(());
+    }
+    let file = find_image(&marks.storage, path)?.1;
+    // QEMU rounds a file's size up to whole sectors.
+    if file.is_device() || file.bytes.next_multiple_of(512).is_multiple_of(4096) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "`{}` is raw, bypasses the page cache and has {} bytes, so QEMU can abort as it is copied; \
+         round the size of {} up to a multiple of 4 KiB with `virsh blockresize`",
+        path.display(),
+        file.bytes,
+        disk.target
+    )))
+}
+
 /// The files and devices that the copied disks will leave: those that QEMU has open.
 pub(crate) fn find_originals(marks: &Marks, marked: &[Marked]) -> io::Result<Vec<Place>> {
     let mut originals = Vec::new();
