@@ -1,7 +1,7 @@
 #!/bin/bash
 # idle-backend-hangs.sh: a vhost-user disk's backend stands still while it has no request, and the domain is moved. Its guest must run on.
 . "$(dirname "$0")/lib/hosts.sh"
-TABLE="vouched_servers = ['/run/vda']"; host a; host b
+export TABLE="vouched_servers = ['/run/vda']"; host a; host b
 for h in b a; do
     daemon $h backend qemu-storage-daemon --blockdev null-co,node-name=disk \
         --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path=/run/vda,writable=on; backend=$!
