@@ -177,6 +177,10 @@ impl Outcome {
         if !kind.is_compared() {
             return Ok(());
         }
+        // So that the suspend finds a request in flight.
+        if kind == Kind::VhostUserDisk {
+            guest.domain.slow_requests(rig, "a", Some(1))?;
+        }
         self.follow(rig, guest, ("b", false), |this| {
             let Compared { migration, pages, wrong_pages } =
                 move_and_compare(rig, &name, "a", "b")?;

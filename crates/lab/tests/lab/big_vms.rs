@@ -164,8 +164,8 @@ impl Scene<'_> {
         mark("--key decant --set <engine>libvirt</engine>")?;
         await_carrier(MigrationEngine::Libvirt)?;
         let ended =
-            self.move_with(Point::Precopy, |domain, _| domain.hold_requests(rig, "a", true))?;
-        self.guest.domain.hold_requests(rig, "a", false)?;
+            self.move_with(Point::Precopy, |domain, _| domain.slow_requests(rig, "a", Some(8)))?;
+        self.guest.domain.slow_requests(rig, "a", None)?;
         assert_stayed(&ended, "had requests in flight");
         mark("--remove")?;
         await_carrier(MigrationEngine::Decant)?;

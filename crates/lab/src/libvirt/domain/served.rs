@@ -24,10 +24,13 @@ const START_DPDK: &str = "ovs-vsctl set Open_vSwitch . other_config:dpdk-init=tr
 /// The storage daemon's limit, which its guest would exceed.
 const REQUESTS_A_SECOND: u64 = 50;
 
+/// What `guests/devices/ring.c` reads at a time.
+const REQUEST_BYTES: u64 = 64 << 10;
+
 /// A kind of backend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Server {
-    /// qemu-storage-daemon, so slow that a pause nearly always finds a request in flight.
+    /// qemu-storage-daemon, slow enough for a pause to find a request in flight.
     StorageDaemon,
     /// Open vSwitch with DPDK, which connects to QEMU's socket.
     Dpdk,
@@ -102,9 +105,9 @@ impl Domain {
         Devices::of(self.kind).map_or(Ok(()), |devices| devices.await_use(rig, host, self))
     }
 
-    /// Has its storage daemon take 8 s over each request, or go on as before.
-    pub fn hold_requests(&self, rig: &Rig, host: &str, holds: bool) -> Result<()> {
-        let limits = json!({ "bps-total": if holds { 8 << 10 } else { 0 } });
+    /// Has its storage daemon take so many seconds over each request, or with `None` go on as before.
+    pub fn slow_requests(&self, rig: &Rig, host: &str, seconds: Option<u64>) -> Result<()> {
+        let limits = json!({ "bps-total": seconds.map_or(0, |seconds| REQUEST_BYTES / seconds) });
         let arguments = json!({ "path": "slow", "property": "limits", "value": limits });
         let connect = || Ok(UnixStream::connect(format!("{}.qmp", self.backend_socket()))?);
         let mut monitor = rig.testbed.host(host).enter(connect)?;
