@@ -258,6 +258,8 @@ fn an_agent_is_as_its_document_says() {
             400,
         );
         api.exchange("DELETE /v2/seeds/other", NONE, 400);
+        api.exchange("POST /v2/hashes/outgoing", other.clone(), 400);
+        api.exchange("POST /v2/hashes/incoming", json!({ "paths": [] }), 400);
         api.call("GET /v2/set-aside", NONE);
         api.exchange("POST /v2/set-aside/remove", json!({ "path": "/old", "left_by": "8" }), 400);
         api.exchange("GET /v2/domains/1/lineage", NONE, 409);
