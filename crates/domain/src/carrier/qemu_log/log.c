@@ -11,6 +11,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
+#include <setjmp.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -21,7 +23,7 @@
 
 /* session.rs has the same four. */
 enum command { HELLO = 1, START, SYNC, PEEK, TAKE };
-enum status { DONE, NO_SYMBOL, SWITCHED_OFF, MIGRATING, NO_SUCH_RAM, OTHER_LAYOUT, NEEDS_DISCARDS };
+enum status { DONE, NO_SYMBOL, SWITCHED_OFF, MIGRATING, NO_SUCH_RAM, OTHER_LAYOUT, NEEDS_DISCARDS, NOT_STARTED };
 struct request {
     uint64_t id, command, address, bytes;
 };
@@ -40,12 +42,16 @@ struct reply {
 /* DIRTY_MEMORY_MIGRATION */
 #define BITMAP 2u
 
+/* QEMU has a device for each queue pair of a card. */
+#define MAX_BACKENDS 4096
+
 struct snapshot {
     uint64_t start, end, words[];
 };
 
 static void (*lock)(const char *, int), (*unlock)(void), (*join_rcu)(void);
 static void (*log_start)(unsigned, void *), (*log_stop)(unsigned), (*log_sync)(bool), (*await_vcpus)(void);
+static void (*begin_transaction)(void), (*commit_transaction)(void);
 static unsigned *flags;
 static bool (*migration_is_idle)(void), (*migration_is_running)(void), (*is_migratable)(void *);
 static int (*forbid_discards)(bool);
@@ -75,6 +81,8 @@ static void find_all(void)
     log_stop = find("memory_global_dirty_log_stop", NULL);
     log_sync = find("memory_global_dirty_log_sync", NULL);
     await_vcpus = find("memory_global_after_dirty_log_sync", NULL);
+    begin_transaction = find("memory_region_transaction_begin", NULL);
+    commit_transaction = find("memory_region_transaction_commit", NULL);
     flags = find("global_dirty_tracking", NULL);
     /* The second takes an argument in some of the versions that have the first. */
     if (!(migration_is_idle = dlsym(RTLD_DEFAULT, "migration_is_idle")))
@@ -96,6 +104,42 @@ static bool is_migrating(void)
     return migration_is_idle ? !migration_is_idle() : migration_is_running();
 }
 
+static pthread_t own_thread;
+static sigjmp_buf after_abort;
+
+/* For any other thread it returns, and `abort` then ends the process. */
+static void on_abort(int number)
+{
+    if (pthread_equal(pthread_self(), own_thread))
+        siglongjmp(after_abort, number);
+}
+
+/* Starts or stops the log, and says whether every backend has been told.
+ *
+ * Up to 10.0.2, QEMU calls `abort` if a vhost backend dies unnoticed and so cannot be told. It has put that
+ * device in order by then, and later versions go on from there. So this goes on too. The transaction
+ * puts off the change to KVM's slots, in which an abort would be for a good reason, until that has ended. */
+static bool tell_backends(bool to_start)
+{
+    struct sigaction ours = { .sa_handler = on_abort }, theirs;
+    volatile bool are_told = false;
+    sigset_t only_abort;
+    sigemptyset(&only_abort);
+    sigaddset(&only_abort, SIGABRT);
+    own_thread = pthread_self();
+    begin_transaction();
+    sigaction(SIGABRT, &ours, &theirs);
+    if (!sigsetjmp(after_abort, 1)) {
+        pthread_sigmask(SIG_UNBLOCK, &only_abort, NULL);
+        to_start ? log_start(FLAG, NULL) : log_stop(FLAG);
+        are_told = true;
+    }
+    pthread_sigmask(SIG_BLOCK, &only_abort, NULL);
+    sigaction(SIGABRT, &theirs, NULL);
+    commit_transaction();
+    return are_told;
+}
+
 static enum status start(void)
 {
     if (is_migrating())
@@ -105,8 +149,7 @@ static enum status start(void)
         return NEEDS_DISCARDS;
     is_on = true;
     owes_stop = false;
-    log_start(FLAG, NULL);
-    return *flags & FLAG ? DONE : SWITCHED_OFF;
+    return tell_backends(true) && *flags & FLAG ? DONE : NOT_STARTED;
 }
 
 static void stop(void)
@@ -118,8 +161,9 @@ static void stop(void)
         forbid_discards(false);
     is_on = false;
     owes_stop = is_migrating();
-    if (!owes_stop && *flags & FLAG)
-        log_stop(FLAG);
+    /* A device that has failed counts as told, so each further try gets to those behind it. */
+    for (int tries = MAX_BACKENDS; !owes_stop && *flags & FLAG && !tell_backends(false) && --tries;)
+        *flags |= FLAG;
     unlock();
 }
 

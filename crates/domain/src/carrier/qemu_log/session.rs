@@ -55,6 +55,8 @@ pub enum Error {
     OtherLayout,
     #[error("a device needs QEMU to go on freeing the guest's pages")]
     NeedsDiscards,
+    #[error("QEMU could not start it, as when a device's backend has died")]
+    NotStarted,
     #[error("QEMU's answer is to another request")]
     Garbled,
     #[error("QEMU does not answer: {0}")]
@@ -64,7 +66,7 @@ pub enum Error {
 impl Error {
     /// Whether the next move would only fail in the same way.
     pub fn is_lasting(&self) -> bool {
-        !matches!(self, Self::Migrating | Self::Silent(_))
+        !matches!(self, Self::Migrating | Self::NotStarted | Self::Silent(_))
     }
 }
 
@@ -127,6 +129,7 @@ impl Session {
             4 => return Err(Error::NoSuchRam),
             5 => return Err(Error::OtherLayout),
             6 => return Err(Error::NeedsDiscards),
+            7 => return Err(Error::NotStarted),
             _ => return Err(Error::Garbled),
         }
         let mut bits = vec![0; (bytes as usize / PAGE_BYTES).div_ceil(64) * 8];
