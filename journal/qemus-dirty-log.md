@@ -10,7 +10,7 @@ So the biggest guests went by QEMU's stream, or on 2 MiB pages had 512 pages sen
 | Compare digests of all RAM after the pause | 33 to 64 CPU-s at 256 GiB |
 | Protect the backend's mapping too | It means tracing a process that many guests share, and misses DMA. |
 | KVM's log, by its descriptor | It lacks QEMU's own writes, and the backends'. |
-| **QEMU's log, by a library** | It has all of them, by 4 KiB. It calls 16 internals, which are no stable interface. |
+| **QEMU's log, by a library** | It has all of them, by 4 KiB. It calls 18 internals, which are no stable interface. |
 
 ## Loading the library
 
@@ -33,6 +33,19 @@ These come from reading QEMU 7.2, 10.0 and its development branch.
 - **The log has no discards.** A page that the balloon frees would stay as it was on the destination. That harms no guest, but the sample would take it for a miss. So the library forbids discards while the log is on, as VFIO does.
 - **An emulated vCPU can race a read of the log,** and keep a TLB entry that writes unnoted until the next read. So under TCG each sync reads all RAM twice, and what the second read finds stays dirty.
   At first each scan did that for its own chunks. But a read waits for every vCPU, so a throttled guest fell from 16,000 pages sent a second to 950, and never converged.
+
+## A backend that dies
+
+We missed this, and an independent test found it. Up to 10.0.2, QEMU calls `abort` if it cannot tell a vhost backend that the log starts or stops, unless the device has noticed the disconnect. virtiofs never does.
+So a virtiofsd that died in precopy failed the move, and stopping the log then killed the guest. The lab's QEMU 10.0.13 has the fix, and hid that.
+
+| option | why not, or why |
+| --- | --- |
+| Send virtiofs by the stream on those QEMUs | A card's backend that hangs as the log starts, and is then killed, does the same harm by either carrier. |
+| Never stop the log for a backend that is gone | A dead agent cannot say so, and the guest would keep its small mappings for life. |
+| **Catch the abort** | The library's thread leaves `SIGABRT` by `siglongjmp`, and goes on as later QEMUs do. It opens a memory transaction first, so KVM's slots change only afterwards, where an abort is still fatal. |
+
+The first try failed on glibc 2.41, whose `abort` no longer unblocks the signal before it raises it.
 
 ## The guards
 
