@@ -1,11 +1,13 @@
 #!/usr/bin/env -S PYTHONPATH=checks/findings/proxy python3 -B
-"""odd-size.py: moves a guest whose raw disk has `cache='none'`, ends in part of a 4 KiB block, and begins with a hole.
+"""odd-size.py [shared]: moves a guest whose raw disk has `cache='none'`, ends in part of a 4 KiB block, and begins with a hole.
 
 The move must be refused, and go through once the advice has been followed.
 """
 
 import random
+import sys
 
+import local_disks
 import rig
 from domain import SHARED, build_guest
 from hosts import DECANT, start_controller
@@ -21,6 +23,8 @@ def test() -> list[str]:
     for host in hosts:
         host.serve()
     start_controller(hosts)
+    if sys.argv[1:] == ["shared"]:
+        local_disks.IMAGES = SHARED
     domain = Writer("db", hosts, ["raw: cache='none' discard='unmap'"], random.Random(1))
     domain.tenant(f"blockresize db vda {(30 << 20) + 512}B")
     # As the guest's discard of its first block would.

@@ -53,7 +53,8 @@ impl Libvirt {
         check_no_sharer(plan, libvirt, domain).map_err(text)??;
         let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
         marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
-        marked.iter().try_for_each(|image| check_ends_on_a_block(&marks, image)).map_err(text)?;
+        let mut disks = facts.live.iter();
+        disks.try_for_each(|disk| check_ends_on_a_block(&marks, &facts, disk)).map_err(text)?;
         let originals = find_originals(&marks, &marked).map_err(text)?;
         if wishes.destination_xml.is_some() {
             redirect(marked.iter_mut().map(|marked| &mut marked.image), &facts.sent);

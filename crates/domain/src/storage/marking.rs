@@ -250,23 +250,27 @@ pub(crate) fn check_no_snapshot(
     }
 }
 
-/// Fails for a disk whose mirror can abort its QEMU. See `journal/bug-os1-odd-size-aborts-qemu.md`.
-pub(crate) fn check_ends_on_a_block(
-    marks: &Marks,
-    Marked { path, handling, .. }: &Marked,
-) -> io::Result<()> {
-    let Handling::Copied { disk, .. } = handling else { return Ok(()) };
-    if disk.format != "raw" || !disk.bypasses_cache || disk.image.is_none() {
+/// Fails for a disk that QEMU may be unable to write once it has probed its file again, as a move makes it.
+/// See `journal/bug-os1-odd-size-aborts-qemu.md`.
+pub(crate) fn check_ends_on_a_block(marks: &Marks, facts: &Facts, disk: &Disk) -> io::Result<()> {
+    let is_exposed = disk.format == "raw" && disk.is_writable && disk.bypasses_cache;
+    let path = disk.image.as_ref().filter(|_| is_exposed).and_then(|image| facts.path_of(image));
+    // A path that leads nowhere any more says nothing of QEMU's file.
+    let Some((path, Ok((_, file)))) =
+        path.as_ref().map(|path| (path, find_image(&marks.storage, path)))
+    else {
         return Ok(());
-    }
-    let file = find_image(&marks.storage, path)?.1;
-    // QEMU rounds a file's size up to whole sectors.
-    if file.is_device() || file.bytes.next_multiple_of(512).is_multiple_of(4096) {
+    };
+    // QEMU rounds a file's size up to whole sectors, and takes any alignment on NFS.
+    if file.is_device()
+        || file.bytes.next_multiple_of(512).is_multiple_of(4096)
+        || marks.storage.file_system(&file)?.is_some_and(|kind| kind.starts_with("nfs"))
+    {
         return Ok(());
     }
     Err(io::Error::other(format!(
-        "`{}` is raw, bypasses the page cache and has {} bytes, so QEMU can abort as it is copied; \
-         round the size of {} up to a multiple of 4 KiB with `virsh blockresize`",
+        "`{}` is raw, bypasses the page cache and has {} bytes, so a move can abort its QEMU or \
+         leave it paused; round the size of {} up to a multiple of 4 KiB with `virsh blockresize`",
         path.display(),
         file.bytes,
         disk.target
