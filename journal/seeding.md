@@ -20,6 +20,26 @@ From there on the pause and the handover are as they were.
 | How a bitmap is read | Disable it; copy it | Copy it, and export the copy. The same steps then read a bitmap that must record on, as that of a seed which outlives its move. No step is a transaction, which would drain the guest's disks. |
 | Rounds | One pass and the mirror; passes while they shrink | Passes, while the last had over 32 MiB and at most 70% of the one before. The last pass goes through QEMU with the mirror held, so it should be small. A guest that keeps up with the passes is left to the mirror, which can slow it. |
 
+## What it gained
+
+By `decant-lab bench disks`, on 32 virtual cores. Every copy was right. [The results](../docs/results.md#local-disks) have the current figures.
+
+At 9d95d0b00 and 16 GiB, the machine's own host was overloaded: its processors waited for 130 to 490 s in all in each pair of runs, and the set-up took twice its usual time. Only the last run of the writer had a calm stretch.
+
+| case | three runs, s | over the link's time | bar |
+| --- | --- | --- | --- |
+| Random data, 25 Gbit/s | 15.0, 14.9, 13.3 | 2.7, 2.7, 2.4 | 1.2 |
+| A real disk, 10 Gbit/s | 14.7, 9.8, 13.2 | 1.5, 1.0, 1.4, with 0.67, 0.56 and 0.61 of its bytes | 0.65 |
+| 5,000 writes a second, RTT 4 ms | 26.5, 21.5, 16.8 | 1.9, 1.6, 1.2, with 1.04 of its bytes. The guest kept 69%, 84% and 97% of its writes. | 1.4 |
+| 512 MiB in a preallocated 100 GiB | 3.5, 3.4, 3.7 | | 2 s |
+
+Single runs of the first version, at 4 GiB beside other work, show what bounds it:
+
+- **Random data** filled 98 to 100% of 25 Gbit/s after half a second, and the drain took 2.68 s, of which the link needs 1.37.
+- **About 1 s is fixed.** The set-up takes 0.45 s, most of it the destination's Prepare. Starting and ending the seeding takes 0.15 s, the RAM and the handover 0.15, and libvirt's Confirm and the word "drained" 0.33.
+  That is all the slack that the bar leaves at 16 GiB, and half of the preallocated disk's 1.98 and 2.58 s. Seeding during Prepare would hide up to 0.4 s of it.
+- **The seed alone does not serve a writer.** Its passes were over in 4.3 s, but the mirror's 16 requests an RTT fell behind, and the drain took 21.6 s. [Early answers](early-answers.md) end that.
+
 ## Why no write is lost
 
 `storage/seed/machine.rs` has the order of the steps and its four rules. Its model has a qcow2 image whose table in the file lags, a guest that writes and discards between any two steps, a freed cluster that is used again, reads in three steps, and a mirror that records late.
