@@ -31,6 +31,7 @@ These come from reading QEMU 7.2, 10.0 and its development branch.
   Pages are then protected chunk by chunk just before they are read, as by page tables.
 - **Its flag was `calc-dirty-rate`'s,** whose end switched the log off. The migration's flag has the opposite hazard: an agent that wakes from a freeze could take bits from `virsh migrate`, or stop its log. The library asks under the lock whether QEMU is migrating.
 - **The log has no discards.** A page that the balloon frees would stay as it was on the destination. That harms no guest, but the sample would take it for a miss. So the library forbids discards while the log is on, as VFIO does.
+  That does not stop virtio-mem. In a file the engine sees its unplugs as before. In anonymous RAM an independent test had one pass for 513 misses, so such a domain does without the log.
 - **An emulated vCPU can race a read of the log,** and keep a TLB entry that writes unnoted until the next read. So under TCG each sync reads all RAM twice, and what the second read finds stays dirty.
   At first each scan did that for its own chunks. But a read waits for every vCPU, so a throttled guest fell from 16,000 pages sent a second to 950, and never converged.
 

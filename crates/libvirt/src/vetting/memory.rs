@@ -11,11 +11,18 @@ const PREALLOCATED: &str = "its virtio-mem is preallocated, as it always is on h
 const PRIVATE_FILE: &str =
     "its RAM is a private mapping of a file; the engine needs <access mode='shared'/> for that";
 
+impl DomainXml<'_> {
+    /// Whether its guest can plug and unplug blocks of its RAM.
+    pub fn has_virtio_mem(&self) -> bool {
+        self.all("devices/memory").any(|node| node.attribute("model") == Some("virtio-mem"))
+    }
+}
+
 pub(super) fn vet(xml: &DomainXml<'_>, verdict: &mut Verdict) {
     let says = |path, name, value| xml.all(path).any(|node| node.attribute(name) == Some(value));
     let is_preallocated =
         xml.has("memoryBacking/hugepages") || says("memoryBacking/allocation", "mode", "immediate");
-    if is_preallocated && says("devices/memory", "model", "virtio-mem") {
+    if is_preallocated && xml.has_virtio_mem() {
         verdict.block(PREALLOCATED.into());
     }
     // A destination makes huge pages shared.

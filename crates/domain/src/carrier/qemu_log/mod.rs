@@ -132,8 +132,8 @@ impl Tracking {
         (qemu, regions): (&Process, &[Region]),
         xml: &DomainXml<'_>,
     ) -> Result<Result<Self, String>, Error> {
-        let page_bytes = match Ram::of_process(qemu.as_fd(), regions) {
-            Ok(ram) => ram.largest_page_bytes(),
+        let (page_bytes, is_on_tmpfs) = match Ram::of_process(qemu.as_fd(), regions) {
+            Ok(ram) => (ram.largest_page_bytes(), ram.is_on_tmpfs()),
             Err(error) => return Ok(Err(error.to_string())),
         };
         let nesting = xml.uses_kvm().then(|| nesting::sign(connection, domain));
@@ -145,7 +145,11 @@ impl Tracking {
             None => Need::Nothing,
         };
         let confinement = Confinement::of_host(connection)?;
-        Ok(choose(need, setting, || check(qemu, xml, confinement)))
+        // The library stops only the balloon, and the engine sees what is freed only in a file.
+        Ok(choose(need, setting, || match xml.has_virtio_mem() && !is_on_tmpfs {
+            true => Err("that log lacks what its virtio-mem frees of private RAM".into()),
+            false => check(qemu, xml, confinement),
+        }))
     }
 
     /// Loads the library, by way of the directory `libraries`, if it is to be used. The error says why the engine must not carry the domain.
