@@ -6,7 +6,7 @@ export PATH := $(HOME)/.cargo/bin:$(PATH)
 
 # Where dumps of real memory are kept. The lab's corpus/cache.rs has the same path.
 CORPUS_CACHE := /var/cache/decant-lab/corpus-1
-CORPUS := $(notdir $(wildcard guests/corpus/recipes/*))
+CORPUS := $(filter-out disk,$(notdir $(wildcard guests/corpus/recipes/*)))
 
 CORES := $(shell nproc)
 # With `+`, cargo shares make's jobs. Under `make -n` it would run, and leave jemalloc half built.

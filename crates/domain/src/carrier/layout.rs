@@ -95,8 +95,9 @@ fn query_blocks(connection: &mut Connection, domain: &Domain) -> Result<[Vec<Blo
 }
 
 /// The id of the memory backend that a block would be of. A virtio-mem's has its device's path before that.
+/// An old machine type's `/objects/ID` is of none, since a destination's other backend may be named otherwise.
 fn backend_of(block: &str) -> &str {
-    block.rsplit_once('/').map_or(block, |(_, id)| id)
+    block.rsplit_once('/').filter(|(path, _)| *path != "/objects").map_or(block, |(_, id)| id)
 }
 
 fn fill_in_addresses<'a>(

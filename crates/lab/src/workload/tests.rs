@@ -89,7 +89,9 @@ fn a_dump_is_found_beside_the_file_that_names_it() {
 #[test]
 fn the_corpus_is_what_has_a_recipe() {
     let recipes = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../guests/corpus/recipes");
-    assert_eq!(recipes.read_dir().unwrap().count(), CORPUS.len());
+    // That one makes no dump.
+    let dumps = recipes.read_dir().unwrap().flatten().filter(|recipe| recipe.file_name() != "disk");
+    assert_eq!(dumps.count(), CORPUS.len());
     assert!(CORPUS.iter().all(|name| recipes.join(name).is_file()));
 }
 
