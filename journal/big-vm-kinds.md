@@ -57,4 +57,17 @@ The library that [holds a device back](bug-v1-dimm-unplugged-in-postcopy.md) unt
 The guest reads into a ring of 16 MiB by direct I/O, and checks each slot half a lap later, so only the device writes those pages. Debian's kernel zeroes each page that it allocates, which would hide a backend's write to a packet's buffer, so that is off.
 For the comparison the guest is suspended after the first round, and arrives paused; the lab keeps the source's files open.
 
+With two disks behind virtio's IOMMU, the guest's kernel took a page fault seconds after its boot, always on a pointer whose low half was 0x1001. A bare QEMU 10.0 did that in 4 of 20 boots, with neither libvirt nor decant.
+We did not find the cause. With one such disk it was 0 of 14, and with two behind Intel's 0 of 12, so that kind has one.
+
+| planted bug | kind | what the lab saw |
+| --- | --- | --- |
+| Page tables in place of QEMU's log | virtiofs, by libvirt's daemon and by the operator's | 963 and 2,551 of 131,072 pages differ |
+| | vhost-user disk | The disk stands still after the first move |
+| | vhost-user card | The guest locks up after the first move |
+| Late requests' pages are not sent | vhost-user disk | 18 pages differ. At first none did: the busy guest left its disk idle for most of the time, so each request of the compared move now takes 1 s. |
+
+`libvirt faults` made 16 moves of each backend under 61 kills, cuts and `virsh` commands in all, and broke no promise. Its first run found that an emulated guest never converged by the throttle:
+each read of QEMU's log waits for every vCPU, there were two for each chunk, and so the pages sent a second fell with the guest's speed, from 16,000 to 950. The log of such a guest is now read once for each sync, and a round that took 0.8 s takes 0.2.
+
 Open vSwitch with `userspace-tso-enable` takes a connection that ends before the guest has started for a guest that refuses TSO, and withdraws that from the port. Every failed move does this, by any carrier. The lab's card does without TSO.

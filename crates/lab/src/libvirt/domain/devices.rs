@@ -203,9 +203,9 @@ impl Devices {
                     </iommu>",
                 ..plain
             },
+            // With both disks translated, one boot in five corrupts its own kernel: see the journal.
             Kind::IommuVirtio => Self {
                 uses: &["iommu", "ring"],
-                disk: ["iommu='on'", ""],
                 others: "@TRANSLATED_DISK@<iommu model='virtio'/>",
                 ..plain
             },
