@@ -285,7 +285,8 @@ impl Devices {
         let kernel = "iomem=relaxed initcall_blacklist=shpcd_init";
         let own = match domain.kind {
             Kind::IommuIntel => " intel_iommu=on iommu.strict=1",
-            Kind::VirtioMem => " memhp_default_state=online_movable",
+            // Otherwise it zeroes what it unplugs, which would hide a move that misses that.
+            Kind::VirtioMem => " memhp_default_state=online_movable init_on_alloc=0",
             // A vCPU that has just zeroed a page hides a backend's write to it from the test.
             _ if self.server.is_some() => " init_on_alloc=0",
             _ => "",
