@@ -64,6 +64,18 @@ A source learns only at the handshake that its destination is 0.3.0, which compa
 
 A fault on one fetches nothing. Such a guest finishes in precopy, so the push is on its way, and a fetch would also ask for the clean pages. If only the destination has such pages, by its default size, a load that touches RAM times the pause out, and the guest stays.
 
+## Pages of 2 MiB
+
+The nested machine ran the guest of `guests/inner` under its KVM: 64 MiB, of which it keeps writing 512 pages that lie in 16 huge ones. The link had 20 Mbit/s, and each row is three moves. The machine is emulated, so only the ratios mean anything.
+
+| RAM, and tracker | postcopy, s | sent, MB |
+| --- | --- | --- |
+| Small pages, page tables | 0.37, 0.35, 2.06 | 34.7 to 35.1 |
+| hugetlbfs, page tables | 5.93, 4.35, 5.47 | 44.7 to 47.3 |
+| **hugetlbfs, QEMU's log** | 0.46, 0.29, 0.40 | 34.5 to 35.4 |
+
+The log takes a thirteenth of the page tables' postcopy, and is level with small pages. `bench drain --huge-pages` would time a big guest, on a machine that has a pool of huge pages. That has not been run.
+
 ## For every domain?
 
 [A big, hot guest](cost-of-precopy.md) loses 0.8 s of work, mostly to two faults for each page that goes over to tracking by page. KVM's log has one, and needs no hashing. So we expected `qemu_log = "always"` to lose less.
@@ -75,6 +87,15 @@ A fault on one fetches nothing. Such a guest finishes in precopy, so the push is
 | Page tables | 1.88, 3.46, 2.19, 1.15 | 1.29, 1.28, 1.25, 1.27 | 64, 125, 86, 85 | 41, 177, 50, 54 | 3.9, 3.8, 3.8, 3.8 |
 | QEMU's log | 3.01, 4.79, 2.21, 1.16 | 1.35, 1.26, 1.25, 1.28 | 110, 205, 71, 127 | 150, 71, 59, 88 | 3.7, 3.5, 3.4, 3.8 |
 
-The load took most of that work, so these cannot show a gain of half a second. They show no large one.
+The load took most of that work. Then with `--shrink 4`, in turn, at a load of 40 to 50:
 
-**The default stays `auto`.** The log has costs that are certain: code in every tenant's QEMU, a sample to read in each pause, and a balloon that frees nothing during a move.
+| | lost work, s | ratio | pause, ms | postcopy, ms | rounds |
+| --- | --- | --- | --- | --- | --- |
+| Page tables | 0.31, 0.57 | 1.23, 1.24 | 41, 49 | 32, 56 | 7, 9 |
+| QEMU's log | 1.15, 2.08 | 1.32, 1.41 | 52, 46 | 371, 140 | 7, 14 |
+
+**So our guess was wrong, as the log stands.** It lost more in all six pairs, though by a hair in two. No idle machine has timed it, nor has the guest run at its full size.
+Its late rounds stop shrinking at 30,000 pages or more, where page tables go on to 13,000 or fewer. We have not traced that. We suspect that each scattered chunk costs a round trip to the library, a hold of QEMU's lock and a call to KVM, one at a time.
+That would grow with the guest, and so matter most to those that need the log and must finish in precopy. The next step is one request for all of a scan's chunks.
+
+**The default stays `auto`.** The log also has costs that no tuning ends: code in every tenant's QEMU, a sample to read in each pause, and a balloon that frees nothing during a move.
