@@ -125,6 +125,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [An independent check of the promises](independent-check.md), which found the most.
 - [The independent check of the one move](check-of-the-one-move.md): judges that excused too much, and two ways to lose a guest by QEMU's stream.
 - [The independent check of the ledger, remnants and canaries](check-of-the-ledger.md): a canary that was fed the whole fleet, and a record of 0.3.0's that was forgotten.
+- [The independent check of big VMs](check-of-big-vms.md): a dead virtiofsd that cost its guest (VU2), and an unplug that passed for a broken log (VM1).
 - [Runs after the fix of slow streams](runs-after-the-slow-streams.md): their seeds, and a crash that was not decant's.
 - [A TPM's state and UEFI variables on arrival](state-files-on-arrival.md): a full disk or a power cut lost them. A power cut also left a copied disk's definition.
 - [The findings against a9b7608](second-findings.md), and the test of each.
