@@ -12,6 +12,8 @@ Debian 12's `sha256sum` does 0.19 GB/s. A base over 8 GiB was not compared at al
 | Both hosts at once | 2.5 s |
 | The result is kept | Nothing, the next time |
 
+Together with seeding, the whole drain then took 3.9 to 4.0 s, and 1.2 to 1.3 s the next time ([the runs](../docs/results.md#local-disks)).
+
 The limit of 8 GiB is gone. What remains is one of time: a reading is waited for until 90 s after it began, and then goes on for the next attempt.
 
 ## Both hosts at once

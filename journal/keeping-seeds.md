@@ -10,6 +10,8 @@
 | The way back | 0.9% |
 | A drain that was prepared | 1.0% |
 
+At 16 GiB those are [10.6%, 0.15% and 0.14%](../docs/results.md#local-disks).
+
 ## A seed is a partial copy that a register lists
 
 A failed move's file already had a name of decant's own, and was removed by a sweep. Now the sweep passes over what a register lists. So a crash needs no step of its own, a lost register removes the files, and so does 0.3.0 after a rollback.
