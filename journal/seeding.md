@@ -24,7 +24,10 @@ From there on the pause and the handover are as they were.
 
 By `decant-lab bench disks`, on 32 virtual cores. Every copy was right. [The results](../docs/results.md#local-disks) have the current figures.
 
-At 9d95d0b00 and 16 GiB, the machine's own host was overloaded: its processors waited for 130 to 490 s in all in each pair of runs, and the set-up took twice its usual time. Only the last run of the writer had a calm stretch.
+On a quiet machine, at 5c61d33cc and 16 GiB, three runs of each case met its bar. Random data took 1.18 to 1.195 of the link's time, in 6.5 to 6.6 s against 18.6 to 20.2 by the mirror alone.
+The real disk took 0.58 to 0.59, the writer 1.14 to 1.15, and the preallocated disk 1.5 to 1.6 s.
+
+An earlier set missed nearly all of them. At 9d95d0b00 and 16 GiB, the machine's own host was overloaded: its processors waited for 130 to 490 s in all in each pair of runs, and the set-up took twice its usual time. Only the last run of the writer had a calm stretch.
 
 | case | three runs, s | over the link's time | bar |
 | --- | --- | --- | --- |
