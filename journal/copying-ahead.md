@@ -35,6 +35,8 @@ The 13% of VMs that move twice need no second seed by day. Only a fifth of the l
 - **Order was first kept only on unpatched hosts.** Then the itinerary of a fleet at rest changed when it was planned again. Turns are now ordered like readers and writers: any that takes VMs from a host against any other that touches it.
 - **A host is given up for the plan long before it is for the rollout,** which waits ten minutes at least. Being wrong costs only seeds.
 
+**It rests on the disks' speed,** since a host that dies late leaves no time for new seeds. With the ratio of 2.7 that an overloaded machine gave, and 2.4% of stale data, the fresh seeds took 61, 59 and 72 minutes, and with 5 minutes away 128, 97 and 120: four misses in six.
+
 Seeds in the model take their bandwidth before any move, which is worse than a real source's scheduler. Keeping them fresh takes none, which is better.
 
 ## Who keeps what
