@@ -85,6 +85,7 @@ fn router() -> Router<Arc<Zone>> {
         .on(route::UNMARK_DISKS, async |_: Addressee| ())
         .on(route::REHEARSE_OUTGOING, rehearse)
         .on(route::REHEARSE_INCOMING, async |_: Addressee, _: Json<Needs>| Json(Consent::default()))
+        .on(route::HASH_OUTGOING, async |_: Addressee, _: Json<Value>| Json(json!([])))
         .on(route::OFFER, async |_: Addressee, _: Json<Attempt>| Json(offer()))
         .on(route::INCOMING_DOMAIN, incoming)
         .on(route::OUTGOING, outgoing)
