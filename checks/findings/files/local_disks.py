@@ -97,7 +97,7 @@ class VolumeHost(Host):
 
     def fail_writes(self, seconds: float) -> None:
         """Every write to one of its image files fails for so long, though the file is open."""
-        self.sh(f"chattr +i {IMAGES}/*; sleep {seconds}; chattr -i {IMAGES}/*", check=False)
+        self.sh(f"chattr +i {IMAGES}/*; sleep {seconds}; chattr -i {IMAGES}/*; sync -f {IMAGES}", check=False)
 
     @contextmanager
     def between_passes(self) -> Iterator[None]:

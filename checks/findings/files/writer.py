@@ -40,6 +40,7 @@ class Writer(Domain):
             <devices>{''.join(disk.xml() for disk in self.local)}<controller type='usb' model='none'/><memballoon model='none'/>
             <serial type='file'><source path='{self.console}' append='on'/><log file='/var/log/libvirt/qemu/{name}.console' append='on'/></serial>
             </devices></domain>""")
+        self.other().sync()
         self.redefine()
         self.start_or_fail()
 
@@ -214,7 +215,12 @@ class Writer(Domain):
                 # Someone has a use for that old file.
                 self.precious |= digests([path] * ("decant-old" in path.name))
             case "write to the other base":
-                disk.write(self.other(), disk.base, first, values)
+                try:
+                    disk.write(self.other(), disk.base, first, values)
+                except RuntimeError as refusal:
+                    # A host holds QEMU's locks on a base while a copy is made over it.
+                    if "lock" not in str(refusal):
+                        raise
                 self.precious |= digests([self.other().path(disk.base)])
             case "delete the seed":
                 for path in self.kept_elsewhere(disk):
