@@ -62,9 +62,25 @@ The bytes on the wire were to show that a seed was used, but with disks this sma
 
 | what | where |
 | --- | --- |
-| A move aborts the source's QEMU, if a raw file with `cache='none'` ends in part of a block and begins with a hole. QEMU probes the alignment again at each change of its graph, and a hole makes that 4 KiB. | OS1, `odd-size.py`. The soak now draws no such file. |
-| `--prepare` right after a cancelled move says that the VM has nowhere to go. | |
-| A write by `qemu-io` to a seed's file, during a pass of a copy ahead, reached the guest as 216 wrong blocks. The change time cannot tell it from the agent's own writes. | As with a write to a copy in mid-move, nothing guards against that. The soak now writes to a seed only between passes. |
+| A move aborts the source's QEMU, if a raw file with `cache='none'` ends in part of a block and begins with a hole. QEMU probes the alignment again at each change of its graph, and a hole makes that 4 KiB. | OS1, `odd-size.py`. Such a file is now refused, and the soak draws none. |
+| `--prepare` right after a cancelled move says that the VM has nowhere to go. | Fixed in 687f3132c. |
+| A write by `qemu-io` to a seed's file, during a pass of a copy ahead, reached the guest as 216 wrong blocks. The change time cannot tell it from the agent's own writes. | Fixed in 6377ecd0e, which has its own test. The soak writes to a seed only between passes. |
 
 **The soak's own mistakes,** each mended after a run had failed for it: it cut the power before a new definition was synced; it counted an idle guest's lines across a restart; it ordered a move before the controller had seen a host come back;
 it prepared both hosts at once; it allowed one bitmap for each seed, where there are two; and it expected a loop device to keep its name over a boot, as a logical volume does.
+
+## A thousand moves
+
+26 fresh seeds of 42 moves on 6a501880e, in the tests' profile, at a load of 70 to 100: 6 seeds on QEMU 7.2, 13 on 10.0 and 7 on 11.1. **It did not pass:** 20 seeds did, and of 1,015 moves six were wrong.
+750 moved, 205 stayed, and in 54 a fault ended the guest. No block was wrong and no flush was lost, in about 1.5 million requests.
+
+| seed, move | QEMU | what was wrong | cause |
+| --- | --- | --- | --- |
+| 997199, 3.0 | 7.2 | The guest stopped in a write, and its QEMU never answered again. No fault had struck its host yet. A copy ahead had begun 0.6 s before, and the move was being set up. The disk was qcow2 with subclusters and `detect_zeroes`. | QH1, not traced. It may be QEMU's own. |
+| 997199, 0.4 and 707667, 4.4 | 7.2 | "Need a root block node", in the move after one that had ended at its Suspend. Both domains had LUKS. It replays with `SUITE=bookworm ONLY=0`. | LK1, not traced. We suspect that the last mirror's filter is still there. |
+| 585819, 3.1 | | A volume was refused as not blank after its host's power cut. | A loop device's name does not outlast a boot. Why the soak's dry run had not shown that is not known. |
+| 397824, 2.5 | | A file could not be removed. | The soak's: `chattr -i` was lost in a power cut. |
+| 174455, 4.0 | | A base had gone. | The soak's: it was not synced before a power cut. |
+
+Seed 737185 ended early, since the soak took a locked base for a failure of its set-up, and 997199 was stopped before its last moves. Those three mistakes are mended, and the soak has not run since.
+Three seeds of `soak.py`, of 34 moves each, passed on a build with seeds from before the last fixes.
