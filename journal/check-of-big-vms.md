@@ -50,3 +50,8 @@ Left as it is: a destination's agent that restarts just before the resume gives 
 | The longest greeting | Stricter: it is now at the limit. |
 
 A reading of `start_blocker::undefine` found no moment at which a blocked domain can start. One thing is lost: if the agent dies after it has removed the file, and libvirt later refuses the undefine for good, the file is not put back. That domain has left, and its definition goes at libvirtd's next start.
+
+## Found by the whole suite
+
+The test of a planted miss ends with a move by QEMU's stream, which is refused if the vhost-user disk has a request at the pause. Of 14 runs side by side, about half met that at least once, so such a disk is hard to move by the stream while it is in use.
+With a card in the disk's place, the move was refused for another cause, in the one run that was made: the destination's backend was not connected at the resume, half a second after the move's start. We guess that DPDK had yet to dial again. The guest stayed.

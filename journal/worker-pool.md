@@ -83,3 +83,16 @@ Three causes, the first two found by reading and shown by tests. In none of toda
 
 - That the level's rule ran away, since a backlog is measured in time at a rate that compression lowers. The trace showed the opposite: 87 to 93% of the bytes had Least or Low.
 - That the codecs are what eight cores are short of.
+
+## A trickle beside a hot guest
+
+In a third of the drains of real memory, [the hot guest needed twice the rounds](a-drains-idle-time.md#big-domains-as-fillers), and other moves ended in the middle of them. Every move was owed one worker, so three of them could take three cores of eight.
+While a converging move lacks cores, each other now gets one task every 20 ms. `bench drain --contents real`, eight runs each, in turn, with this change alone:
+
+| | drain, s | the hot guest's rounds | its GB | its lost work, s |
+| --- | --- | --- | --- | --- |
+| One worker each | 8.05, 8.31, 8.65, 8.66, 8.71, 8.84, 9.01, 10.20 | 4 to 9 | 6.6 to 6.9; twice 8.6 and 9.6 | 0.35 to 0.99 |
+| **A trickle** | 8.14, 8.18, 8.24, 8.56, 8.78, 8.79, 8.98, 9.00 | 4 or 5 | 6.5 to 7.0 | 0.35 to 0.58 |
+
+**The median is the same, 8.7 s.** The slow case came in none of eight runs, against four of fourteen without it, which is too few to be sure. The longest pauses were 57 to 163 ms, against 57 to 149.
+So this does not explain why 4f8810de is quicker.
