@@ -603,6 +603,7 @@ fn a_tenants_commands_work_beside_a_copy_ahead() {
         site.hosts.expect_on("web", "a")?;
         ensure!(site.migrate("b")? <= LITTLE);
 
+        site.hosts.0.retry("the old disk to be set aside", || site.run("a", "test ! -e web"))?;
         site.run("a", "qemu-img create -f qcow2 web 256M")?;
         site.hosts.0.virsh("b", "migrate web qemu+tcp://a/system --live --copy-storage-all")?;
         site.check("a")
