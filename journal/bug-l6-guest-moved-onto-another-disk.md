@@ -17,7 +17,7 @@ With an earlier release there was no proof at all. Now a domain does not move th
 **Test.** `libvirt/other-disk.sh backing` and `unmounted`, and `proxy/other-disk.py`, in `checks/findings`; `libvirt/unproven.sh engine` and `host/l6-old-peer.sh`; `vmm/tests/qemu/disks.rs`; `no_domain_moves_to_or_from_an_earlier_release`; the unit tests of `vmm/src/libvirt/disks.rs` and `vmm/src/disks/device.rs`. Real NFS and SANs were not at hand: two FUSE mounts stand for two clients.
 
 **Where the proxy leaves a move to libvirt** there was no proof. The proxy now asks its agent first, and fails the call unless the destination proves each image that libvirt will not copy
-([docs/openstack.md](../docs/openstack.md#calls-that-are-refused)). The engine's move through the proxy fails if the destination is of a release that would ignore the proof.
+([docs/openstack.md](../docs/errors.md#calls-that-the-proxy-refuses)). The engine's move through the proxy fails if the destination is of a release that would ignore the proof.
 That costs two runs of `virsh` before the move, four new routes, and such moves now need the source's agent, and the destination's unless every disk is on the network.
 `proxy/other-disk.py libvirt` and `proxy/uncopied-disks.py` show it. `proxy/declined-job.py` had a destination with no agent, and now has one that refuses the engine.
 

@@ -7,7 +7,7 @@
 **Cause.** That host's agent had missed events, and so could not say that the guest never ran there.
 
 **Fix.** It ends a QEMU that awaits Finish as soon as its libvirtd has exited. The next libvirtd would do so anyway, and precopy now fails with the guest running.
-A copy is still held if that libvirtd hangs, or dies after the last page, or with its agent: [the rule](../docs/openstack.md#calls-that-are-refused) then has no word to go by.
+A copy is still held if that libvirtd hangs, or dies after the last page, or with its agent: [the rule](../docs/errors.md#calls-that-the-proxy-refuses) then has no word to go by.
 
 **Test.** `proxy/libvirtd-restarts.py precopy`.
 

@@ -30,7 +30,7 @@ since `state_dir` may be rolled back.
 
 Begin's job bars `virsh resume`, but ends with the agent or libvirtd. We looked for a bar inside QEMU. `SIGSTOP` would hang libvirtd's reconnection and its Confirm. A block node that
 cannot be activated would make `cont` fail, but means editing a production guest's block graph. We tried neither. The job is taken again as soon as it can be, the disks' locks decide
-who runs meanwhile, and a source that has run sends no more pages. [The docs](../docs/libvirt.md#what-root-can-still-break) say what that leaves.
+who runs meanwhile, and a source that has run sends no more pages. [The docs](../docs/libvirt-reference.md#what-root-can-still-break) say what that leaves.
 
 ## ROMs and video memory
 

@@ -347,7 +347,6 @@ The shorter drains of hot and overrun have a price: their guests lose more work 
 
 This is one whole [`make bench`](../docs/bench.md) on the Xeon at commit 9462d87, with QEMU 10.0.2 and KVM: three alternating runs of each row.
 
-![Time, pause and lost work, for decant and for QEMU](../docs/bench.svg)
 
 | case               | mover               | time s      | over wire limit | pause ms      | lost work s | writes GB/s | wire GB | CPU-s a GiB | wrong pages |
 |--------------------|---------------------|-------------|-----------------|---------------|-------------|-------------|---------|-------------|-------------|
