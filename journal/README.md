@@ -164,6 +164,8 @@ One file for each key decision: the problem, the options with their numbers, the
 
 One file for each bug that was known at 1d217ea, or found since: how it showed, who found it, its cause, its fix, what that cost, and its test. [The README](../README.md#known-issues) lists those that are open.
 
+[The bugs of code that is gone](bugs-of-deleted-code.md) share one file: CA3, CA5, CL11, CT3, CT5, CT6, GU8, GU12, H7, H12, HA2, HA7, IM1, K23, K39, LA1, LT4, LT8, MX4, MX5, MX6, RC2, RC4, RD1, RD2, RD5, RD6, RD7, RQ4, RQ6, RQ7, RQ8, SO3, SO4, SO5, SO6, ST1, ST14, T10, TO5, UP6, X18.
+
 - [A5](bug-a5-timeout-restarts.md). A paused postcopy's timeout began again with each leader.
 - [A6](bug-a6-agent-down-ends-guest.md). Under the proxy, a source's agent that stayed down ended the guest.
 - [A7](bug-a7-backoff-counts-as-silence.md). TCP's backoff after a cut counted towards the postcopy timeout.
@@ -215,9 +217,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [C23](bug-c23-late-fetch-in-the-pause.md). A move stays in its pause though one connection works, if the load needs a page.
 - [C24](bug-c24-fetch-after-the-guards-resume.md). A thawed source answered a fetch from a guest that ran again.
 - [C25](bug-c25-awaited-page-comes-late.md). With one connection left, a guest waited over 3 s for a page.
-- [CA3](bug-ca3-destination-lost-in-the-pause.md). A guest stays paused for 15 minutes if its destination is lost in the pause of a passed-on call.
 - [CA4](bug-ca4-long-pause-of-a-stream.md). A move by QEMU's stream fails if its pause lasts over 30 s.
-- [CA5](bug-ca5-false-fate-of-a-held-copy.md). A guest that ran on its destination is reported as `stayed` or `lost`.
 - [CH1 to CH5](bug-ch1-chains-that-were-not-checked.md). A copy could still lie on the wrong chain.
 - [CH6](bug-ch6-config-drive-in-local-directories.md). A config drive in `local_directories` was not sent.
 - [CH7](bug-ch7-unmounted-disk-never-put-back.md). A disk that was set aside stayed so, if it was not mounted at the verdict.
@@ -231,7 +231,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [CL8](bug-cl8-shut-off-namesakes.md). `vm unpin` chose among shut-off namesakes.
 - [CL9](bug-cl9-repeated-drain.md). A repeated drain dropped `--unmovable shut-down`.
 - [CL10](bug-cl10-dry-run-says-blocked.md). A dry run said `blocked` of a drain that worked.
-- [CL11](bug-cl11-old-command.md). The command of 39a7c91 could not read a rollout with a new option.
 - [CL12](bug-cl12-name-not-found.md). One controller's lost name failed every command.
 - [CL13](bug-cl13-brownout-rounded-away.md). `--max-brownout 500us` became no limit.
 - [CL14](bug-cl14-follow-on-a-full-disk.md). `events --follow` on a full disk exited with 0.
@@ -255,10 +254,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [CO8](bug-co8-long-frames-after-zeros.md). A run of zero pages could flood a slow link.
 - [CT1](bug-ct1-offline-move-deletes-tpm.md). An offline move through the proxy deleted a TPM's state.
 - [CT2](bug-ct2-added-host-forgets.md). A host that was added after a lost store was told to forget whom to start.
-- [CT3](bug-ct3-upgraded-host-forgets.md). An upgraded agent's empty list replaced a restored store's true one.
 - [CT4](bug-ct4-old-command-cannot-block.md). f0f1ece6's `--unmovable block` was ignored, and the guest shut down.
-- [CT5](bug-ct5-stale-proof-kills-next-move.md). A failed call's proof judged the next move.
-- [CT6](bug-ct6-no-fallback-for-old-destination.md). An upgraded source did not fall back for a destination of the last release.
 - [CT7](bug-ct7-removed-after-patch.md). Removing a patched host made it `skipped`.
 - [DI1](bug-di1-data-file-erased.md). A shared data file was copied onto itself.
 - [DI2](bug-di2-shared-tpm-deleted.md). A move deleted a TPM's shared state, and a cancelled one blanked it.
@@ -329,11 +325,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [GU5](bug-gu5-host-fills-an-agent.md). A host's certificate made any agent run out of memory.
 - [GU6](bug-gu6-name-of-dots.md). A domain named `..` deleted other domains' files.
 - [GU7](bug-gu7-nvram-left-out.md). UEFI variables with no path overwrote another domain's.
-- [GU8](bug-gu8-refused-variables-overwritten.md). The proxy had libvirt overwrite UEFI variables that the destination had refused to.
 - [GU9](bug-gu9-queue-outlives-caller.md). One host's questions kept other hosts out.
 - [GU10](bug-gu10-long-rack.md). An oversized rack deposed the leader.
 - [GU11](bug-gu11-password-in-log.md). A password reached the logs.
-- [GU12](bug-gu12-managed-save-passed-on.md). A domain was passed on to a host with an old managed save image.
 - [GU13](bug-gu13-copy-over-data.md). Under the proxy, a copy overwrote an image that held data.
 - [H1](bug-h1-memory-limit-kills-nfs-writer.md). The memory limit killed a guest that wrote to NFS.
 - [H2](bug-h2-hung-write-freezes-the-guest.md). One hung write, and a move froze the whole guest.
@@ -341,11 +335,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H4](bug-h4-tmpfs-unmounted-under-guests.md). The RAM's tmpfs could be unmounted under running guests.
 - [H5](bug-h5-hung-storage-holds-the-agent.md). Hung storage kept the agent from ending, and the next from starting.
 - [H6](bug-h6-stop-kills-postcopy.md). An orderly stop of the agent killed a VM in postcopy.
-- [H7](bug-h7-upgrade-strands-overlays.md). After the upgrade, a VM with a backing file could never move.
 - [H8](bug-h8-new-parameter-to-old-host.md). A VM with a new parameter could not move to an old host.
 - [H9](bug-h9-recovery-kills-running-vms.md). Recovery killed running VMs.
 - [H11](bug-h11-reader-freezes-the-writer.md). A reader of a disk kept its writer paused after a move.
-- [H12](bug-h12-rollback-strands-vms.md). After a rollback to the first release, a host could not be drained.
 - [H13](bug-h13-small-things-in-recovery.md). Small things in recovery.
 - [H14](bug-h14-standstill-blamed-on-the-disks.md). A standstill of the agent was blamed on the guest's disks.
 - [H15](bug-h15-both-directories-gone.md). With both directories emptied or changed, a host with running VMs passed for empty.
@@ -355,12 +347,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [H28](bug-h28-settings-edited-in-postcopy.md). An agent that came back with another `zero_pages` or `stream_port` could not finish a committed move.
 - [H29](bug-h29-resume-not-repeated.md). A held copy whose resume failed once stayed `held`.
 - [HA1](bug-ha1-ran-then-paused.md). A guest that had run on its destination was given back if it was paused.
-- [HA2](bug-ha2-place-of-another.md). A copy to the network overwrote another disk.
 - [HA3](bug-ha3-wake-up-ends-the-guest.md). The wake-up by reset ended a guest with `<on_reboot>destroy</on_reboot>`.
 - [HA4](bug-ha4-edit-after-the-resume-undone.md). An edit after the resume was undone if the destination had a definition.
 - [HA5](bug-ha5-time-zone-refused.md). A domain with `timezone='Europe/Paris'` could not move.
 - [HA6](bug-ha6-saved-then-old-disk.md). After a snapshot and a save, the domain is defined with its old disk.
-- [HA7](bug-ha7-another-slice.md). A copy to another slice of one export was skipped.
 - [HA8](bug-ha8-vouched-stranger.md). One vouched server stood for any other.
 - [HI1](bug-hi1-dead-vm-runs-again.md). A dead VM was `running` again once its removed host was added.
 - [HI2](bug-hi2-running-on-a-drained-host.md). A VM was `running` on the drained host that it had left.
@@ -382,7 +372,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [I7](bug-i7-held-copy-waits-for-a-rebooted-source.md). libvirt's own migration stayed in `handover` for ever, once its source had rebooted.
 - [I8](bug-i8-booted-vm-not-listed.md). A VM that `vm start` had booted was missing from `vm list`.
 - [I10](bug-i10-held-source-keeps-its-commit.md). A guest stayed paused for a second timeout after both hosts were back.
-- [IM1](bug-im1-passed-on-stale-xml.md). A call that was passed on moved a guest onto its snapshot's base.
 - [IM3, IM4, IM5](bug-im3-gaps-in-three-fixes.md). Gaps in three fixes for a domain's files.
 - [K5](bug-k5-gives-up-within-goal.md). With postcopy forbidden, a move gave up far within its goal.
 - [K6](bug-k6-emulated-boots-abort.md). Emulated boots aborted or hung, and were repeated.
@@ -393,7 +382,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K14](bug-k14-thread-missed-twice.md). A thread that two listings both missed was not waited for.
 - [K19](bug-k19-hole-on-a-full-tmpfs.md). A guest that touches a hole on a full tmpfs dies.
 - [K20](bug-k20-io-thread-hangs.md). The fallback still paused a guest whose disk has an I/O thread.
-- [K23](bug-k23-older-peers.md). With a peer of an earlier release, a move can lose or hang its VM.
 - [K25](bug-k25-restarts-renew-the-timeout.md). Each restart of the destination's agent began the postcopy timeout afresh.
 - [K26](bug-k26-disk-locked-in-the-handover.md). A third party that locks a disk in the handover keeps the guest paused.
 - [K27](bug-k27-frozen-or-killed-tracer.md). A tracer that is frozen or killed can stop a thread, or lose a signal.
@@ -405,7 +393,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K36](bug-k36-fallback-untested.md). The fallback's limits, and resolving its held copy, had never run.
 - [K37](bug-k37-domain-keeps-its-userfaultfd.md). A domain's QEMU keeps its userfaultfd for life.
 - [K38](bug-k38-another-vms-disk-or-tap.md). A source could name another VM's disk, or any bridge or tap.
-- [K39](bug-k39-fallback-in-the-clear.md). libvirt's own migration sent memory in the clear.
 - [K40](bug-k40-userfaultfd-can-block.md). On Linux 6.9 a VMM could block the reading of its userfaultfd.
 - [K41](bug-k41-ram-file-kept-open.md). A QEMU that was taken over during its launch could keep its RAM file open.
 - [K42](bug-k42-follower-misses-revocation.md). A follower that had been down got the revocation list only when it led.
@@ -463,15 +450,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [L45](bug-l45-unnamed-shared-device-erased.md). A shared device with no name was erased if it was listed as local.
 - [L46](bug-l46-given-back-to-a-dead-source.md). A guest that cannot resume is given back to a dead source.
 - [L47](bug-l47-slow-to-finish-its-stream.md). A stream that had been sent whole failed its move.
-- [LA1](bug-la1-libvirtd-down-in-postcopy.md). A passed-on postcopy's call fails though its guest has moved.
 - [LA2](bug-la2-never-ran-for-any-host.md). Any host hears that another's guest never ran.
 - [LT1](bug-lt1-unmounted-pool.md). A guest could start on a stale volume of a pool that was mounted late.
 - [LT3](bug-lt3-old-definition-stale-variables.md). An old definition can start a guest without its UEFI variables.
-- [LT4](bug-lt4-dry-run-old-host.md). A dry run promises to move shared bitmaps to a host of 0.2.0.
 - [LT5](bug-lt5-put-back-lacks-checkpoints.md). A UEFI guest is put back without its checkpoints.
 - [LT6](bug-lt6-unmounted-never-set-aside.md). A stale disk that is mounted late bars the return of its guest.
 - [LT7](bug-lt7-carried-bitmap-lacks-writes.md). Under libvirt 12, a backup after `resolve --resume` was short.
-- [LT8](bug-lt8-held-copy-root-owns-disk.md). A held copy cannot resume, since root owns its disk.
 - [M1](bug-m1-failed-host-taken-for-empty.md). A host that once failed in a rollout was taken for empty.
 - [M2 (K29)](bug-m2-orphaned-hook.md). An orphaned hook rebooted a host that had VMs again.
 - [M3 (L11)](bug-m3-destroy-kills-namesakes.md). `vm destroy` killed two different domains of one name.
@@ -499,9 +483,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [MX1](bug-mx1-destroyed-before-confirm.md). After a restore, a live VM was `failed`, and `vm destroy` exited with 0.
 - [MX2](bug-mx2-waiter-exits-with-2.md). A waiting command exited with 2 after it had moved VMs.
 - [MX3](bug-mx3-repeated-drain-after-upgrade.md). After an upgrade, a repeated drain dropped its `--unmovable shut-down`.
-- [MX4](bug-mx4-shut-down-before-the-upgrade.md). A domain that an agent of 0.2.0 had shut down stayed off after a restore.
-- [MX5](bug-mx5-waiters-under-an-old-leader.md). A waiting command gave the wrong exit code if 0.2.0 took the lead.
-- [MX6](bug-mx6-upgraded-in-mid-patch.md). A host that was upgraded in mid-patch was open to starts.
 - [N1](bug-n1-drained-with-unlisted-guests.md). "Drained", while libvirt's domains ran.
 - [N2](bug-n2-log-stops-the-daemons.md). A log that could not be written aborted the daemons, and one that blocked hung them.
 - [N3](bug-n3-munlock-refused.md). No VM could move where `munlock` is refused.
@@ -548,16 +529,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [PX11](bug-px11-last-job-has-no-figures.md). After a move by the engine, the source's last job had only zeros.
 - [PX12](bug-px12-new-verdict-fails-the-call.md). A domain that had just got a cloud's metadata failed its call to the proxy.
 - [RC1, UP2](bug-rc1-restart-on-the-source.md). A source started a guest that ran elsewhere.
-- [RC2](bug-rc2-stale-disk-put-back.md). A stale disk was put back after a passed-on postcopy.
 - [RC3](bug-rc3-only-disk-stays-aside.md). A guest that stayed has its only disk left set aside.
-- [RC4](bug-rc4-definition-not-synced.md). A power cut after a call that was passed on left the domain defined nowhere.
-- [RD1](bug-rd1-postcopy-with-no-finish.md). A passed-on postcopy lost its guest if the destination's libvirtd was away.
-- [RD2](bug-rd2-proof-outlives-its-agent.md). A dead agent's proof barred the domain's next arrival.
 - [RD3](bug-rd3-suspend-just-before-a-fault.md). A suspend just before a fault of the source was undone.
 - [RD4](bug-rd4-killed-agent-leaves-a-tmpfs.md). An agent that was killed in Prepare left a tmpfs mounted.
-- [RD5](bug-rd5-suspend-before-perform.md). A suspend between a caller's Begin and its Perform was undone.
-- [RD6](bug-rd6-late-reply-kills-the-guest.md). A restarted libvirtd killed a guest whose disk was being copied.
-- [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md). A guest was held since its destination's libvirtd had died in precopy.
 - [RD8](bug-rd8-forced-guest-stays-paused.md). A guest that was paused to force its move stays paused if the agent is down.
 - [RE1](bug-re1-resumed-by-hand.md). The source was resumed after the guest had run on its destination.
 - [RE2](bug-re2-old-definition-wins.md). An edit in postcopy made the destination's old definition win.
@@ -568,20 +542,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RE11](bug-re11-offer-hangs-domain.md). A move just after a backup's start held up the domain for 30 s.
 - [RQ1, RQ3](bug-rq1-suspend-undone-by-a-failure.md). A move that failed undid a suspend or a resume.
 - [RQ2](bug-rq2-both-hosts-lose-power.md). A guest's only disk stayed set aside, and the doctor advised removing it.
-- [RQ4](bug-rq4-root-keeps-a-passed-on-disk.md). Root kept a running guest's disk after a call that was passed on.
-- [RQ6](bug-rq6-postcopy-that-libvirt-missed.md). A guest ran nowhere once libvirt had missed the start of its postcopy.
-- [RQ7](bug-rq7-call-fails-in-a-live-postcopy.md). A call that was passed on failed, though its postcopy went on to complete.
-- [RQ8](bug-rq8-passed-on-postcopy-loses-a-host.md). A passed-on postcopy that loses a host is never ended.
 - [RQ9](bug-rq9-cut-off-leader-stays.md). A leader that was cut off from all agents led for longer than 10 s.
 - [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
 - [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.
-- [SO3](bug-so3-passed-on-leaves-a-stale-disk.md). After a call that was passed on, a source could start the guest on its stale disk.
-- [SO4](bug-so4-aborted-copy-hangs.md). An aborted call that was passed on could hang for good.
-- [SO5](bug-so5-passed-on-keeps-its-definition.md). A passed-on call with `--undefinesource` can leave the source's definition.
-- [SO6](bug-so6-failed-copy-hangs.md). A passed-on copy can hang in the pause when the destination's QEMU dies.
 - [SO7](bug-so7-resumed-source-leaves-a-copy.md). A destination could start its older copy after the source's was resumed.
 - [SO8](bug-so8-snapshot-before-the-resume.md). A snapshot before the resume was undone.
-- [ST1](bug-st1-copy-to-network-skipped.md). A copy to the network was skipped.
 - [ST2](bug-st2-network-disk-onto-itself.md). A shared network disk was copied onto itself.
 - [ST3](bug-st3-unsafe-cache-by-proxy.md). The proxy moved a shared disk with `cache='unsafe'`.
 - [ST4](bug-st4-destination-cut-from-storage.md). A destination that was cut off from storage got the guest.
@@ -600,15 +565,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [ST11](bug-st11-server-hangs-in-stream.md). A server that hung during QEMU's stream froze the guest.
 - [ST12](bug-st12-held-after-a-power-cut.md). After a destination's power cut, a stale copy stayed held.
 - [ST13](bug-st13-idle-disk-after-restart.md). A restart of an idle disk's NBD server blocked a drain.
-- [ST14](bug-st14-served-disk-never-copied.md). A disk that its own host serves could not be copied.
 - [ST15](bug-st15-place-that-cannot-work.md). A dry run passed a place that could never take the copy.
 - [T1](bug-t1-crawling-move-switched-over.md). Two tests raced a move that switched over by itself.
-- [T10](bug-t10-passed-on-copy-keeps-definition.md). A passed-on move that copies a disk left its source's definition.
 - [TO1](bug-to1-reboot-in-postcopy.md). An orderly reboot killed the source's QEMU in postcopy.
 - [TO2](bug-to2-removed-and-added.md). `host remove` and `host add` opened a host whose hook still ran.
 - [TO3](bug-to3-nova-move-forgotten.md). Two servers of one anti-affinity group were sent to one host.
 - [TO4](bug-to4-etcd-certificates.md). Renewed certificates for etcd were never read.
-- [TO5](bug-to5-passed-on-move-unreported.md). The controller did not see its own drain's move, if the proxy passed it on.
 - [TO6](bug-to6-nova-ignores-parameters.md). A drain through Nova ignored a server's lasting parameters.
 - [TO7](bug-to7-dead-compute-service.md). A patch that broke nova-compute passed on every host.
 - [TO8](bug-to8-back-after-a-restore.md). After a restore, `rebalance back` exited with 0 with VMs on the wrong hosts.
@@ -618,7 +580,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [UP3](bug-up3-cut-that-refuses.md). A cut that refuses connections passed for a dead agent.
 - [UP4](bug-up4-move-to-a-scheduled-reboot.md). A move goes on to a host that has since scheduled its reboot.
 - [UP5](bug-up5-enroll-replaces-an-address.md). A repeated `enroll` replaced a host's address.
-- [UP6](bug-up6-old-destination-copies-over-data.md). In mid-upgrade, a copy overwrote a network disk that held data.
 - [UP7](bug-up7-lost-guest-defined-for-ever.md). A lost guest was defined again after each undefine.
 - [V1](bug-v1-dimm-unplugged-in-postcopy.md). Unplugging a DIMM in postcopy killed the VM.
 - [V2](bug-v2-resize-in-setup.md). A disk that was resized during set-up rejected the guest's writes.
@@ -647,7 +608,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [X14](bug-x14-undefine-refused.md). The guest had moved, and the call never returned.
 - [X16](bug-x16-grants-left-behind.md). Grants stayed in libvirt for ever.
 - [X17](bug-x17-move-to-its-own-host.md). A move to the domain's own host hung for a minute.
-- [X18](bug-x18-old-proxy-left-running.md). After an upgrade the old proxy ran on, unseen, and moved a guest onto another disk.
 - [Y1](bug-y1-stranger-piles-up-threads.md). A stranger with no certificate shut an agent's peers out, and aborted it.
 - [Y2](bug-y2-source-piles-up-connections.md). A destination made its source pile up connections and threads.
 - [Y3](bug-y3-messages-take-gigabytes.md). A peer's messages took gigabytes.

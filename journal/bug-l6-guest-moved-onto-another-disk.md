@@ -115,7 +115,7 @@ The list has the last 256 and does not outlive a reboot, so the gap remains if a
 | A watcher that outlives the agent, woken by `mountinfo` | It still races with Finish. |
 | A private mount over the path, in QEMU's namespace | Its descriptors would be on a detached mount afterwards, which AppArmor denies. Not built. |
 | Make the mounts of QEMU's namespace private | Tried, for a QEMU without the library. The guest kept its disk, but for the rest of its life `virsh attach-disk` failed for any storage that was mounted later. With `namespaces = []` it did nothing. |
-| **QEMU opens its own descriptor again** | Taken. The proxy adds decant's library to the destination's XML, or [libvirt's hook does](bug-im1-passed-on-stale-xml.md). Until the guest runs, that reopens a displaced image by `/proc/self/fd`, and refuses a first open of any other file than the agent has listed (`preload/images.c`). |
+| **QEMU opens its own descriptor again** | Taken. The proxy adds decant's library to the destination's XML, or [libvirt's hook does](bugs-of-deleted-code.md#admission). Until the guest runs, that reopens a displaced image by `/proc/self/fd`, and refuses a first open of any other file than the agent has listed (`preload/images.c`). |
 
 It costs such a domain the `LD_PRELOAD` in its live XML that the engine's have too. It needs this release on both hosts, and under SELinux decant's module; otherwise the agent's looks remain. `admission.py late` failed before, and `libvirt/mounted-over-unhooked.sh` is expected to fail.
 

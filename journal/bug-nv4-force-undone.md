@@ -4,7 +4,7 @@
 
 **Found by** the tester of the clients and connectors.
 
-**Cause.** [TO5](bug-to5-passed-on-move-unreported.md)'s fix forces such a move by lifting its downtime limit, and the next limit replaced that.
+**Cause.** [TO5](bugs-of-deleted-code.md#what-the-agent-could-not-know)'s fix forces such a move by lifting its downtime limit, and the next limit replaced that.
 
 **Fix.** The proxy remembers the force, and lifts each later limit of that move too.
 

@@ -39,11 +39,11 @@ Each of these is of 63 moves, which take about 10 minutes on a machine that is b
 | --- | --- | --- |
 | f0f1ece6 | 2, and both failed | Six moves lost UEFI variables, and after two the guest could start on a stale disk. Six failed with no fault, and one hung. |
 | 41214852 | 6 | [SO1](bug-so1-restarted-checkpoint-never-moves.md), [SO2](bug-so2-give-back-spoils-checkpoints.md) |
-| 1dfdf4ba | 6 | [SO3](bug-so3-passed-on-leaves-a-stale-disk.md); [DI5](bug-di5-stream-loses-variables.md) with no dead agent; a disk that filled just before the definition made libvirt forget the running domain. |
-| 8e31ca30 | 13, of which 7 passed | [SO4](bug-so4-aborted-copy-hangs.md); a stale disk could be started on after a snapshot on a destination that gave the guest back, and after a power cut in Confirm. |
-| Just before f08bb6b6 | 8, none of which passed | [SO5](bug-so5-passed-on-keeps-its-definition.md), in six. The controller's moves by the engine were all refused, since the hosts lacked `nosymfollow` and a hook, which they now have. |
+| 1dfdf4ba | 6 | [SO3](bugs-of-deleted-code.md#what-the-agent-could-not-know); [DI5](bug-di5-stream-loses-variables.md) with no dead agent; a disk that filled just before the definition made libvirt forget the running domain. |
+| 8e31ca30 | 13, of which 7 passed | [SO4](bugs-of-deleted-code.md#hangs-in-libvirt-and-qemu); a stale disk could be started on after a snapshot on a destination that gave the guest back, and after a power cut in Confirm. |
+| Just before f08bb6b6 | 8, none of which passed | [SO5](bugs-of-deleted-code.md#definitions), in six. The controller's moves by the engine were all refused, since the hosts lacked `nosymfollow` and a hook, which they now have. |
 | aff92364 | 8, of which 7 passed | A destination lost power at Finish, and the source's QEMU was killed. No host could then know where the guest had last run, and the soak lacked the operator's step. |
-| d829439f, with the tests' profile | 8, of which 7 passed | [SO6](bug-so6-failed-copy-hangs.md). The other 503 moves kept every confirmed write. |
+| d829439f, with the tests' profile | 8, of which 7 passed | [SO6](bugs-of-deleted-code.md#hangs-in-libvirt-and-qemu). The other 503 moves kept every confirmed write. |
 
 **The soak's own mistakes.** The logs that tell where a guest ran were at first not mounted, so it resumed a stale copy itself; a new domain now proves that log. Its bystanders once had autostart, and changed their own files.
 It took for hung a guest that `virsh managedsave` had saved in the pause, and the held copy of a passed-on call, which no report shows. It did not wait for the checkpoints that a restarted agent hands over after such a call.
@@ -52,7 +52,7 @@ Its hosts had no `decant` for the hook `decant-chains` to run. And it did not re
 ## At 0954467c
 
 Five of eight fresh seeds passed their 63 moves, and each of the others had one wrong move. Seed 867327 found [SO7](bug-so7-resumed-source-leaves-a-copy.md).
-In 144527 and 619794 the destination's libvirtd was killed in the pause of a passed-on call, and the source held its copy until it was resumed. That is what is left of [RD7](bug-rd7-precopy-to-a-dead-libvirtd.md).
+In 144527 and 619794 the destination's libvirtd was killed in the pause of a passed-on call, and the source held its copy until it was resumed. That is what is left of [RD7](bugs-of-deleted-code.md#what-the-agent-could-not-know).
 
 ## Tenants' events
 

@@ -1,9 +1,11 @@
 # Copies to the network
 
+Such copies are now refused: [GU13](bug-gu13-copy-over-data.md) says why.
+
 ## The problem
 
 `--copy-storage-all` has libvirt copy every writable disk to whatever the destination's XML names. On the network, that may be a new image, someone's data, or the disk itself.
-decant took all three for the last, and so [skipped a copy](bug-st1-copy-to-network-skipped.md), [let a disk be copied onto itself](bug-st2-network-disk-onto-itself.md), and [refused a sound copy](bug-st14-served-disk-never-copied.md).
+decant took all three for the last, and so [skipped a copy](bugs-of-deleted-code.md#copies-to-network-images), [let a disk be copied onto itself](bug-st2-network-disk-onto-itself.md), and [refused a sound copy](bugs-of-deleted-code.md#copies-to-network-images).
 
 ## The options
 

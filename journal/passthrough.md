@@ -17,7 +17,7 @@ Nova sets `VIR_MIGRATE_POSTCOPY` on every migration once it is permitted, though
 | Use the stream, and on "start postcopy" cancel it and pass the call on | The hardest guests send their memory and disks twice, inside a timeout that has nearly run out, and `--postcopy-after-precopy` always does. Not built. |
 | **Pass it on** | The caller keeps what it asked for. It costs those moves the handover, until the stream has QEMU's postcopy. |
 
-That was reversed for [TO5](bug-to5-passed-on-move-unreported.md): the first is built now.
+That was reversed for [TO5](bugs-of-deleted-code.md#what-the-agent-could-not-know): the first is built now.
 
 ## What is left of the escort
 

@@ -39,7 +39,7 @@ That record now gets the pause's stamp before the commit, and is written again o
 
 ## Left open
 
-That tester also found [T10](bug-t10-passed-on-copy-keeps-definition.md).
+That tester also found [T10](bugs-of-deleted-code.md#definitions).
 
 ## What held
 
