@@ -102,6 +102,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
 - [A host is its kernel](host-identity.md); [an order to resume counts once](a-resume-counts-once.md); [limits that spare the guest](limits-that-spare-guests.md).
 - [Past results](past-results.md): every commit that was timed up to 39a7c91.
+- [Growth, and uneven workloads](growth.md): past runs by size, streams, cores and kind of guest.
 - [A host that lies](lying-hosts.md), and [saying only what is known](final-answers.md): `unknown` VMs, final outcomes, true causes.
 - [A drop-in under OpenStack and virsh](proxy.md): a proxy on libvirt's socket that tells only the truth.
 - [One way to move](one-way.md): the proxy refuses what it used to pass on to libvirt.

@@ -36,5 +36,5 @@ At 1 GiB the loser is slightly ahead, by too little to keep both.
 
 We took "streamed" to mean that the pause was free of the scan. But `7f93480` started it as the guest paused, and its threads competed
 with the handover's: see the runs of 7 to 11 ms above. Since `8ee0d39` it starts when the guest runs. The median pause is now 2.5 to 3.0 ms
-at every size from 1 to 256 GiB, with a worst of 6.9 in 18 runs ([docs/growth.md](../docs/growth.md)). Postcopy grew in exchange: at 32 GiB
+at every size from 1 to 256 GiB, with a worst of 6.9 in 18 runs ([growth.md](growth.md)). Postcopy grew in exchange: at 32 GiB
 its median went from 3 to 27 ms, though not in alternating runs.

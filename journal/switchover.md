@@ -39,4 +39,4 @@ two hosts. An operator who cares more about that can say `--postcopy never`.
 ## Where the rule is slow
 
 It does not stop while memory is left that looks cold, and a guest that sweeps all its memory looks cold just ahead of the sweep.
-`workloads/more/sweep.toml` so sends a quarter more than its memory. See [docs/growth.md](../docs/growth.md).
+`workloads/more/sweep.toml` so sends a quarter more than its memory. See [growth.md](growth.md).

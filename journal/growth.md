@@ -1,13 +1,15 @@
 # Growth, and uneven workloads
 
+These are past runs, of two commits before 0.3.0. [The results](../docs/results.md) have the current figures.
+
     cargo build --release
     sudo scripts/growth 'size/*' 'streams/*' 'quiet/*' 'hot/*' 'more/*'
 
 That takes about 20 minutes, needs Python 3, and wants 70 GiB for `size/32`. A cell is the median, with the worst run in brackets. Where a
-case has several VMs, each run counts its worst. [The lab's guide](lab.md#the-report-of-run) defines the figures. Every run was `ok`, with TLS
+case has several VMs, each run counts its worst. [The lab's guide](../docs/lab.md#the-report-of-run) defines the figures. Every run was `ok`, with TLS
 on and every page checked.
 
-All are from **one machine**, an idle virtual one with 32 Xeon cores, at commit `51d4a0a` and without receive steering, so do not compare them with [the results](results.md). Only the table of sizes is older: it is from `fa6fc92`, on 20 of its cores,
+All are from **one machine**, an idle virtual one with 32 Xeon cores, at commit `51d4a0a` and without receive steering, so do not compare them with [the results](../docs/results.md). Only the table of sizes is older: it is from `fa6fc92`, on 20 of its cores,
 while the rest were busy with builds and tests. Fault p99 rests on few faults where a guest is quiet.
 
 ## Size
@@ -23,7 +25,7 @@ while the rest were busy with builds and tests. Fault p99 rests on few faults wh
 | size/32 | 3 | 18.39 (18.98) | 1.67 (1.73) | 34.59 (35.15) | 3.0 (6.9) | 0.027 (0.041) | 0.02 (0.02) | 950 (13287) |
 | size/256-empty | 3 | 3.90 (5.37) | 1.46 (2.01) | 8.64 (8.65) | 2.6 (2.6) | 0.098 (0.111) | 0.09 (0.17) | 6182 (11988) |
 
-- **The pause does not grow.** Postcopy does, since [the last scan](../journal/last-scan.md) is in it: 0.1 s at 256 GiB.
+- **The pause does not grow.** Postcopy does, since [the last scan](last-scan.md) is in it: 0.1 s at 256 GiB.
 - A drain takes 0.1 to 0.2 s more than the wire up to 8 GiB, and 1.2 s more for the empty 256 GiB, whose agents peaked at 124 MiB.
 - The row for 32 GiB shows that other work. With the machine idle, three runs gave 1.05, 1.06 and 1.05, with pauses of at most 2.6 ms.
 
@@ -69,7 +71,7 @@ The first line of each file in `workloads/more/` says what it is. Most have 2 Gi
 | more/two-hot | 3 | 3.69 (3.70) | 1.07 (1.08) | 4.49 (4.50) | 2.7 (2.7) | 0.231 (0.236) | 0.23 (0.23) | 231 (311) |
 | more/two-paused | 3 | 1.92 (1.92) | 1.11 (1.12) | 2.29 (2.29) | 46.1 (46.1) | 0.000 (0.000) | 0.04 (0.04) | 59 (59) |
 
-- A sweep looks cold just ahead of itself, so precopy [goes on too long](../journal/switchover.md) and sends a quarter more than its memory.
+- A sweep looks cold just ahead of itself, so precopy [goes on too long](switchover.md) and sends a quarter more than its memory.
 - `all-hot` loses 1.4 s of work, which is about the time that its memory takes on the link.
 - With postcopy forbidden, `two-paused` keeps to its goal of 50 ms. The goal is a forecast, not a limit.
 
