@@ -135,6 +135,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A client's outage](a-clients-outage.md): why a busy TCP connection waits 200 ms, however short the pause.
 - [Separate machines](separate-machines.md): a checker with no common clock, what wrong clocks broke, and how full the link is kept.
 - [Four thousand real agents](four-thousand-agents.md): a zone on 24 machines, and the three wrong answers that stand-ins had not shown.
+- [Domains through a real loss of power](power-loss.md): eight machines, and a guest whose every read can be worked out.
 - [Reading the tree as a newcomer](read-through.md), and the known gaps that were closed first.
 - [What can make a daemon panic](panic-audit.md), and why an agent grows.
 - [One table of routes, and the field's words outside the engine](routes-and-names.md).
