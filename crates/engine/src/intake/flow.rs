@@ -54,6 +54,7 @@ struct Connections {
     senders: Option<BTreeMap<Lane, Sender>>,
     threads: usize,
     heard_at: Instant,
+    /// As the latest ping has said. Blocks can overtake the first ping, and count as a copy ahead's until it comes.
     is_background: bool,
 }
 
@@ -96,7 +97,7 @@ impl Intake {
             senders: Some(BTreeMap::new()),
             threads: 0,
             heard_at: Instant::now(),
-            is_background: false,
+            is_background: true,
         };
         Ok(Handle(Arc::new(Self {
             ticket,

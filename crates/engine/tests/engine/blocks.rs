@@ -431,16 +431,32 @@ fn a_copy_ahead_is_told_of_moves_to_its_destination_and_goes_on_after_them() {
     let copying = Copying::onto_zeros(noise(1, 16 * MIB));
     let (saw_moves, others) = (Flag::default(), Disk::of(noise(2, MIB)));
     let (saw, has_read) = (saw_moves.clone(), copying.disks[0].clone());
+    let [is_written, is_answered] = [(); 2].map(|()| Flag::default());
+    let (written, answered) = (is_written.clone(), is_answered.clone());
     let back = move |frame: &mut Frame| {
-        let answer = (!frame.is_greeting()).then(|| message::decode(&frame.body).unwrap());
-        if matches!(answer, Some(ToReader::Pong(pong)) if pong.has_moves) {
-            saw.raise();
+        match (!frame.is_greeting()).then(|| message::decode(&frame.body).unwrap()) {
+            Some(ToReader::Written(_)) => _ = written.raise(),
+            Some(ToReader::Pong(pong)) => {
+                if pong.has_moves {
+                    saw.raise();
+                }
+                answered.raise();
+            }
+            _ => {}
         }
         Fate::Pass
     };
-    let tap = wiretap::start(loopback(copying.pair.destination.port()), pass, back);
+    // Blocks overtake the first ping, which says whose they are.
+    let forth = move |frame: &mut Frame| {
+        if frame.lane == Lane::Control && !frame.is_greeting() {
+            is_written.wait("some blocks are written");
+        }
+        Fate::Pass
+    };
+    let tap = wiretap::start(loopback(copying.pair.destination.port()), forth, back);
     let ahead = copying.open_with(|it| (it.is_background, it.ticket.port) = (true, tap.port()));
     ahead.pass(&copying.all(), Manner::OntoZeros).unwrap();
+    is_answered.wait("a ping is answered");
     assert!(!saw_moves.is_raised(), "it takes its own frames for a move's");
 
     let told = saw_moves.clone();
