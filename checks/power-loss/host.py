@@ -24,7 +24,7 @@ from domains import (
 from fleet import AGENT_PORT, NBD_PORT, STREAM_PORT, Fleet, Record, run
 from stores import STATE, parse
 
-NEW_MOUNTS, NEW_NAME, NEW_PROCESSES = 0x20000, 0x4000000, 0x20000000
+NEW_MOUNTS, NEW_CGROUPS, NEW_NAME, NEW_PROCESSES = 0x20000, 0x2000000, 0x4000000, 0x20000000
 REBOOT, HOLDS = Path("/run/reboot"), Path("/run/holds")
 POINTS = ["SetUp", "Precopy", "BeforePause", *["BeforeCommit", "BeforeResume", "Postcopy", "BeforeConfirm"] * 2]
 ENVIRONMENT = {"PATH": "/usr/local/bin:/usr/sbin:/usr/bin", "LC_ALL": "C"}
@@ -205,7 +205,8 @@ def host(fleet: Fleet, name: str, disk: Path, record: Record, has_holds: bool) -
         return 0
 
     def boot() -> int:
-        unshare(NEW_MOUNTS | NEW_NAME | NEW_PROCESSES)
+        # The host sees the cgroup that it was started in as the root, so none of its processes leaves that.
+        unshare(NEW_MOUNTS | NEW_CGROUPS | NEW_NAME | NEW_PROCESSES)
         return exit_with(lambda: exit_with(main))
 
     os.umask(0o022)
