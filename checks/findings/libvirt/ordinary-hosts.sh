@@ -3,10 +3,17 @@
 #   bridge      the guests' bridge has a name of the site's own, and the destination has been emptied and rebooted
 #   noexec      /var is mounted `noexec`; the engine must still carry the domain
 #   networks    libvirt starts its networks only at the first call about them, as its modular daemons do
+#   tls HOSTS   the libvirt of those hosts has `migrate_tls_force`; QEMU's stream must carry the domain. With `local` it copies a disk
+#   mount       the shared storage is mounted with no options, as before an upgrade; `decant-storage.service` must see to that
+[ "$3" != local ] || export TRUST=1
 [ "$1" != networks ] || export SUITE=trixie+devices
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
-host a; host b; CARD=
+CARD='' ENGINE=decant
+for h in a b; do
+    [[ $1 = tls && $2 = *$h* ]] && QEMU_CONF='migrate_tls_force = 1' || QEMU_CONF=
+    host $h
+done
 make_bridge() { on "$1" sh -c "ip link add $2 type bridge; ip link set $2 up" || fail "no bridge"; }
 case $1 in
 bridge)
@@ -20,6 +27,21 @@ noexec)
     # The agent then installs its library in /usr, which is read-only on these hosts.
     mkdir "$W"/b/{upper,work}
     on b mount -n -t overlay writable -o "lowerdir=/usr/lib,upperdir=$W/b/upper,workdir=$W/b/work" /usr/lib || fail "no /usr/lib" ;;
+tls)
+    [ "$3" = local ] && place=/var/lib/libvirt/images || place=/srv/vms
+    ENGINE=libvirt CARD=$(disk $place/web.qcow2) ;;
+mount)
+    mount_anew() { on b sh -ec "umount -nl /srv/vms; mount -n --bind -o noexec $W/shared /srv/vms" || fail "mount"; }
+    protect() { on b decant protect-storage --config "$W/b/agent.toml" 2>&1; }
+    is_inert() { on b grep -q ' /srv/vms [^ ]*nodev,noexec[^ ]*nosymfollow' /proc/self/mountinfo; }
+    mount_anew; mkdir "$W/shared/images"; ln -s ../guest "$W/shared/images/latest"
+    [[ $(protect) = *images/latest* ]] && on b test -e /srv/vms/images/latest || bug "an operator's link is broken, or not named"
+    rm "$W/shared/images/latest"; protect; is_inert || bug "the storage is not protected"
+    # A peer's link must not get the storage mounted without that.
+    ln -s /etc/passwd "$W/shared/images/latest"
+    mount_anew; daemon b storage decant protect-storage --config "$W/b/agent.toml" --watch
+    await 60 is_inert || bug "the storage is not protected after a reboot"
+    mount_anew; await 60 is_inert || bug "the storage is not protected when it is mounted late" ;;
 networks)
     echo "<network><name>lan</name><forward mode='bridge'/><bridge name='br0'/></network>" >"$W/lan.xml"
     for h in a b; do make_bridge $h br0; v $h net-define "$W/lan.xml" || fail "no network"; done
@@ -31,5 +53,5 @@ boot a web "$CARD"; fleet a b; await 60 listed web || fail "web is not listed"
 await 30 decant host drain a --dry-run || bug "the dry run fails: $(decant host drain a --dry-run 2>&1)"
 timeout 90 decant host drain a >"$W/drain" 2>&1 || bug "the drain fails: $(tail -n 3 "$W/drain")"
 advances b web || bug "web does not run on b"
-decant migration list --json | grep -q '"engine": *"decant"' || bug "the engine has not carried it"
+decant migration list --json | grep -q "\"engine\": *\"$ENGINE\"" || bug "$ENGINE has not carried it"
 fine "the host is drained"

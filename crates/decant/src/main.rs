@@ -140,6 +140,16 @@ enum Command {
     /// Judge the backing chains in the XML on standard input. libvirt's hook runs it as a domain starts
     #[command(hide = true)]
     CheckChains,
+    /// Mount the shared storage with nosymfollow,nodev. decant-storage.service runs it
+    #[command(hide = true)]
+    ProtectStorage {
+        /// The agent's configuration
+        #[arg(long)]
+        config: PathBuf,
+        /// Go on, and do so again whenever a mount changes
+        #[arg(long)]
+        watch: bool,
+    },
     /// Tell the leader how this machine's patch hooks ended. A hook runs it if its controller has died
     #[command(hide = true)]
     PostHookEnds {
@@ -208,6 +218,14 @@ async fn run(Cli { session, command }: Cli) -> Result<(), Error> {
             .map_err(Into::into)
             .and_then(decant_domain::Libvirt::check_chains)
             .map_err(|error| Error::Failed(error.to_string())),
+        Command::ProtectStorage { config, watch } => {
+            let _log = logs::start()?;
+            let outcome = match decant_agent::Config::load(&config)?.vmm.libvirt {
+                Some(libvirt) if watch => libvirt.keep_storage_protected().map(drop),
+                libvirt => libvirt.map_or(Ok(()), |libvirt| libvirt.protect_storage()),
+            };
+            outcome.map_err(|error| Error::Failed(format!("cannot read the mounts: {error}")))
+        }
         Command::Completions { shell } => manual::print_completions(shell),
         Command::SampleConfig { daemon } => manual::print_sample_config(daemon),
         Command::Man { dir } => manual::write_pages(&dir),

@@ -14,6 +14,7 @@ use decant_vmm::{Process, job_label};
 use rustix::net::{SocketAddrUnix, bind};
 use serde_json::json;
 
+use crate::carrier::qemu_tls;
 use crate::guest_events::watch::Watch;
 use crate::machine::source as machine;
 use crate::workarounds::tpm_placeholder;
@@ -56,7 +57,7 @@ impl Job {
     pub fn hold(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
         let offline = flags::OFFLINE | flags::PERSIST_DEST | flags::UNSAFE;
         let mut connection = connect(libvirt, domain)?;
-        connection.begin(domain, flags::CHANGE_PROTECTION | offline)?;
+        connection.begin(domain, flags::CHANGE_PROTECTION | offline | qemu_tls::forced_flag())?;
         let watch = Some(Watch::of_destination(libvirt, domain, &connection)?);
         Ok(Self { connection, has_begun: true, watch })
     }

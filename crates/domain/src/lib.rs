@@ -294,6 +294,7 @@ impl Libvirt {
     /// Whether the engine can bring domains here, as far as can be told without one.
     pub fn check_destination(&self) -> Result<(), String> {
         self.check_injection()?;
+        carrier::qemu_tls::check_engine()?;
         decant_memory::check_memory_dir(&self.memory_backing_dir)
             .map_err(|error| format!("`memory_backing_dir` will not do: {error}"))
     }

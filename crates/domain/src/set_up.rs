@@ -17,7 +17,7 @@ use decant_vmm::disks::Marks;
 use decant_vmm::{Error, Process};
 
 use crate::carrier::layout::Layout;
-use crate::carrier::{backends, qemu};
+use crate::carrier::{backends, qemu, qemu_tls};
 use crate::inventory::open_images::has_hung_image;
 use crate::ledger::Place;
 use crate::offer::HANGS;
@@ -136,12 +136,13 @@ impl<'a> Request<'a> {
         &self,
         stream: Option<&'s Stream>,
     ) -> (Vec<(&'s str, Parameter)>, u32) {
+        let tls = qemu_tls::forced_flag();
         let Some(stream) = stream else {
             let xml = self.destination_xml().map(|xml| ("destination_xml", xml.into()));
             // The proof of the disks takes the place of libvirt's guess at which are shared.
-            return (Vec::from_iter(xml), flags::LIVE | flags::UNSAFE);
+            return (Vec::from_iter(xml), flags::LIVE | flags::UNSAFE | tls);
         };
-        (qemu::parameters(stream), qemu::flags(stream))
+        (qemu::parameters(stream), qemu::flags(stream) | tls)
     }
 
     /// Looks at the domain for which Begin has just been called. A stream's options are worked out anew,

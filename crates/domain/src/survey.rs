@@ -13,7 +13,7 @@ use crate::carrier::backends;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::layout::{Layout, check_small};
 use crate::carrier::qemu_log::{Tracking, find_doubt};
-use crate::carrier::{abilities, nesting};
+use crate::carrier::{abilities, nesting, qemu_tls};
 use crate::inventory::open_images::{Recorder, has_hung_image};
 use crate::offer::{HANGS, check_files};
 use crate::storage::files::owners::{KeptOwners, OwnersBeforePrepare};
@@ -383,7 +383,7 @@ impl Survey {
         let begun = self.libvirt.connect().and_then(|mut connection| {
             connection.set_timeout(Some(MONITOR_TIMEOUT))?;
             // The disks have been judged already, and may be copied.
-            connection.begin(domain, flags::LIVE | flags::UNSAFE)
+            connection.begin(domain, flags::LIVE | flags::UNSAFE | qemu_tls::forced_flag())
         });
         let refusal = match begun {
             Ok(_) => self.libvirt.refusal_of_files(&mut self.connection, domain, &xml),
@@ -456,6 +456,7 @@ impl Libvirt {
         let vet = |xml: &DomainXml<'_>| self.vet(xml).for_engine(self.trusts_sources());
         let confinement = Confinement::of_host(connection)?;
         let checked = (self.check_injection())
+            .and_then(|()| qemu_tls::check_engine())
             .and_then(|()| confinement.check_engine())
             .and_then(|()| confinement.socket(domain).map(drop))
             .and_then(|()| vet(&live))

@@ -47,6 +47,13 @@ fn engine(libvirt: &Libvirt, confinement: Confinement) -> Outcome {
     if let Some(dir) = libvirt.directories.iter().find(|dir| !dir.is_dir()) {
         return failed(format!("{} does not exist; mount the VMs' storage there", dir.display()));
     }
+    match Libvirt::check_forced_tls() {
+        Ok(None) => {}
+        Ok(Some(cause)) => {
+            return warning(format!("only libvirt's own migration is used: {cause}"));
+        }
+        Err(cause) => return failed(cause),
+    }
     match libvirt.check_destination() {
         Ok(()) => match confinement.check_engine() {
             Ok(()) => {

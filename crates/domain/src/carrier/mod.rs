@@ -9,6 +9,7 @@ pub(crate) mod emulator;
 pub(crate) mod flash;
 pub mod layout;
 pub(crate) mod loader;
+mod loopback;
 pub(crate) mod nesting;
 pub(crate) mod postcopy;
 pub(crate) mod preload;
@@ -16,6 +17,7 @@ pub(crate) mod protection;
 #[allow(dead_code, reason = "the agent is about to use the rest")]
 pub(crate) mod qemu;
 pub(crate) mod qemu_log;
+pub(crate) mod qemu_tls;
 pub(crate) mod saver;
 pub(crate) mod selinux;
 pub(crate) mod sockets;

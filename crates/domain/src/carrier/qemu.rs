@@ -17,6 +17,7 @@ use decant_libvirt::{Connection, Domain, Error, Parameter, flags};
 use decant_vmm::{Invitation, Service};
 use serde_json::{Value, json};
 
+use super::qemu_tls;
 use super::sockets::Sockets;
 use crate::Libvirt;
 use crate::plan::facts::Facts;
@@ -71,6 +72,7 @@ impl Libvirt {
         let is_parallel = wanted.streams > 1 && has_safe_multifd(connection, domain)?;
         // The proof of the disks takes the place of libvirt's guess at which are shared.
         let flags = flags::UNSAFE
+            | qemu_tls::forced_flag()
             | flag_if(!named.is_empty(), flags::NON_SHARED_DISK)
             | flag_if(is_parallel, flags::PARALLEL)
             | flag_if(wanted.max_throttle_percent > 0, flags::AUTO_CONVERGE);
@@ -115,7 +117,7 @@ impl Libvirt {
         let disks = self.plan(&facts, wishes)?;
         stream.images_with_bitmaps = images_with_bitmaps(&disks, connection, domain)?;
         // The relay has its own TLS, and a Unix socket cannot send without a copy.
-        stream.flags &= !(flags::TLS | flags::ZEROCOPY);
+        stream.flags = stream.flags & !(flags::TLS | flags::ZEROCOPY) | qemu_tls::forced_flag();
         stream.parameters.retain(|(name, _)| name != "tls.destination");
         let is_safe = has_safe_multifd(connection, domain)?;
         Ok(if is_safe { stream } else { without_multifd(stream) })
@@ -251,11 +253,12 @@ pub fn parameters(stream: &Stream) -> Vec<(&str, Parameter)> {
     named.filter(|(name, _)| !ADDRESSES.contains(name)).collect()
 }
 
-/// Calls Prepare, which starts a QEMU that waits for the stream.
+/// Calls Prepare, which starts a QEMU that waits for the stream: under TLS, if it has a name to prove.
 pub fn prepare(
     job: &mut Connection,
     offer: &Offer,
     (stream, sockets): (&Stream, &Sockets),
+    tls_name: Option<&str>,
     timeout: Duration,
 ) -> Result<Invitation, Error> {
     let mut named = parameters(stream);
@@ -263,8 +266,10 @@ pub fn prepare(
     named.retain(|(name, _)| !matches!(*name, "destination_xml" | "migrate_disks_detect_zeroes"));
     named.extend(sockets.parameters());
     named.push(("destination_xml", offer.xml.as_str().into()));
-    let prepared = job.prepare_with(&named, &offer.cookie, flags(stream), timeout)?;
-    Ok(Invitation { cookie: prepared.cookie })
+    let flags = flags(stream) | tls_name.map_or(0, |_| flags::TLS);
+    let cookie = job.prepare_with(&named, &offer.cookie, flags, timeout)?.cookie;
+    let with_name = tls_name.map(|name| qemu_tls::with_server_name(&cookie, name));
+    Ok(Invitation { cookie: with_name.unwrap_or(cookie) })
 }
 
 /// Calls Perform, and gives its cookie once QEMU has sent all of the guest.
@@ -272,13 +277,15 @@ pub fn perform(
     job: &mut Connection,
     domain: &Domain,
     (stream, sockets): (&Stream, &Sockets),
-    invitation: &Invitation,
+    (invitation, tls_name): (&Invitation, Option<&str>),
 ) -> Result<String, Error> {
     stream.max_downtime_ms.map(|ms| job.set_max_downtime(domain, ms)).transpose()?;
     throttling(stream).map(|it| job.qmp(domain, "migrate-set-parameters", it)).transpose()?;
     let mut named = parameters(stream);
     named.extend(sockets.parameters());
-    job.perform_phase(domain, &named, &invitation.cookie, flags(stream) | flags::CHANGE_PROTECTION)
+    named.extend(tls_name.map(|name| ("tls.destination", name.into())));
+    let flags = flags(stream) | flags::CHANGE_PROTECTION | tls_name.map_or(0, |_| flags::TLS);
+    job.perform_phase(domain, &named, &invitation.cookie, flags)
 }
 
 /// Keeps a failed move's [`throttling`] from binding the domain's next migration.

@@ -16,11 +16,12 @@ use decant_vmm::{Process, Relay, Service};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 
 use super::confinement::Confinement;
+use super::loopback::Loopback;
 use crate::QEMU_DIR;
 
 /// One host's socket for each of a move's services. Dropping this removes their files.
 #[derive(Default)]
-pub struct Sockets(BTreeMap<Service, PathBuf>);
+pub struct Sockets(BTreeMap<Service, PathBuf>, Option<Loopback>);
 
 impl Sockets {
     /// On a source: listens in QEMU's own directory, and has the relay carry whatever QEMU connects.
@@ -44,6 +45,13 @@ impl Sockets {
         Ok(this)
     }
 
+    /// On a source, before Perform: fits these sockets to the own TLS of the QEMU `pid`.
+    pub fn allow_tls(&mut self, pid: i32) -> io::Result<()> {
+        let open = |socket: &PathBuf| Loopback::open(socket.clone(), pid);
+        self.1 = self.0.get(&Service::Nbd).map(open).transpose()?;
+        Ok(())
+    }
+
     /// The socket of a service that was asked for.
     pub fn path(&self, service: Service) -> &Path {
         &self.0[&service]
@@ -63,7 +71,7 @@ impl Sockets {
             Service::Nbd => first.with_file_name(&second),
         };
         services.iter().try_for_each(|&it| confinement.make_room_for(&path_of(it)))?;
-        Ok(Self(services.iter().map(|&it| (it, path_of(it))).collect()))
+        Ok(Self(services.iter().map(|&it| (it, path_of(it))).collect(), None))
     }
 
     /// On a destination: connects to the QEMU `pid`.
@@ -74,11 +82,12 @@ impl Sockets {
 
     /// What tells Prepare or Perform of these sockets.
     pub fn parameters(&self) -> Vec<(&'static str, Parameter)> {
-        let name = |service| match service {
-            Service::Migration => "migrate_uri",
-            Service::Nbd => "disks_uri",
-        };
-        self.0.iter().map(|(&service, path)| (name(service), Parameter::Text(uri(path)))).collect()
+        let named = self.0.iter().map(|(service, path)| match (service, &self.1) {
+            (Service::Migration, _) => ("migrate_uri", uri(path)),
+            (Service::Nbd, None) => ("disks_uri", uri(path)),
+            (Service::Nbd, Some(port)) => ("disks_uri", format!("tcp://{}", port.address)),
+        });
+        named.map(|(name, uri)| (name, Parameter::Text(uri))).collect()
     }
 }
 
@@ -152,7 +161,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (path, pid) = (directory.path().join("socket"), std::process::id() as i32);
         let _listener = UnixListener::bind(&path).unwrap();
-        let sockets = Sockets([(Service::Migration, path.clone())].into());
+        let sockets = Sockets([(Service::Migration, path.clone())].into(), None);
         assert!(sockets.connect(Service::Migration, pid).is_ok());
         assert!(sockets.connect(Service::Migration, pid + 1).is_err());
         assert!(sockets.connect(Service::Nbd, pid).is_err());

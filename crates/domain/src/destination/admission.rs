@@ -8,7 +8,7 @@ use decant_api::agent::Offer;
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::Error;
 
-use crate::carrier::{backends, qemu};
+use crate::carrier::{backends, qemu, qemu_tls};
 use crate::inventory::local_files::LocalFiles;
 use crate::offer::{Accepted, Objection};
 use crate::storage::arriving::{ArrivingDisks, check_for_bitmaps};
@@ -22,6 +22,8 @@ pub(crate) struct Admitted {
     pub accepted: Accepted,
     /// This host's settings, with the domain's own local files allowed.
     pub settings: Libvirt,
+    /// The name that its QEMU is to prove, if QEMU's stream needs TLS of its own.
+    pub tls_name: Option<String>,
 }
 
 /// The checks that change no file, which a dry run makes too. Any error but [`Error::CannotCarry`] and
@@ -36,6 +38,8 @@ fn check(
         if offer.stream.is_some() { MigrationEngine::Libvirt } else { MigrationEngine::Decant };
     let check_stream = |stream| qemu::check_stream(stream, libvirt.trusts_sources());
     offer.stream.iter().try_for_each(check_stream).map_err(failed)?;
+    let tls_name = offer.stream.as_ref().map(|stream| qemu_tls::server_name(stream.flags));
+    let tls_name = tls_name.transpose().map_err(failed)?.flatten();
     let settings = local.admit(libvirt, offer).map_err(failed)?;
     let accepted = Accepted::new(&settings, (domain, memory_mib), offer, carrier);
     let accepted = accepted.map_err(|objection| match objection {
@@ -50,7 +54,7 @@ fn check(
         definition_probe::check(&mut connection, domain, xml).map_err(failed)?;
         definition_probe::check_accepted(&mut connection, xml).map_err(failed)?;
     }
-    Ok(Admitted { accepted, settings })
+    Ok(Admitted { accepted, settings, tls_name })
 }
 
 /// Makes those checks, and then reserves and sets aside what Prepare would overwrite.

@@ -61,7 +61,7 @@ impl Arrival {
         file: &Path,
     ) -> Result<Arc<Self>, Error> {
         let memory_mib = attempt.vm.memory_mib;
-        let Admitted { accepted, settings } =
+        let Admitted { accepted, settings, tls_name } =
             admit(libvirt, (domain, memory_mib), offer, &mut disks)?;
         let (mut offer, confinement) = (accepted.offer.clone(), accepted.confinement);
         let socket = confinement.socket(domain).map_err(Error::Untested)?;
@@ -94,7 +94,13 @@ impl Arrival {
                     Sockets::choose(qemu::services(stream), domain, confinement).map_err(failed)?;
                 let prepared = seal::apply(libvirt, &offer.cookie, |cookie| {
                     let offer = Offer { cookie, ..offer.clone() };
-                    qemu::prepare(&mut job, &offer, (stream, &sockets), timeout)
+                    qemu::prepare(
+                        &mut job,
+                        &offer,
+                        (stream, &sockets),
+                        tls_name.as_deref(),
+                        timeout,
+                    )
                 });
                 let (Invitation { cookie }, is_sealed) =
                     prepared.map_err(|error| switch.explain(failed(error)))?;

@@ -10,8 +10,8 @@ use serde_json::json;
 use super::Departure;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::FlashWatch;
-use crate::carrier::qemu;
 use crate::carrier::sockets::Sockets;
+use crate::carrier::{qemu, qemu_tls};
 use crate::inventory::open_images::ImageWatch;
 use crate::read_status;
 use crate::storage::images::bitmap_storage::NodesWithBitmaps;
@@ -98,6 +98,11 @@ impl Stream {
         invitation: &Invitation,
     ) -> Result<(), Error> {
         let (sending, copy) = (departure.sending()?, &departure.copy);
+        let tls_name = qemu_tls::server_name_in(&invitation.cookie);
+        if tls_name.is_some() {
+            let allowed = self.sockets.allow_tls(copy.process()?.pid());
+            allowed.map_err(|why| copy.blame(ACTION, why))?;
+        }
         // QEMU would not store the bitmaps that it has begun to send, if the domain shut down meanwhile.
         let cookie =
             with_bitmaps_of(&invitation.cookie, |target| self.copied.iter().any(|it| it == target));
@@ -106,8 +111,12 @@ impl Stream {
         *sending.watches.lock() = Some(images).zip(self.servers.take());
         departure.watch.iter().for_each(|watch| watch.ignore_aborts(true));
         self.began = Instant::now();
-        let performed =
-            qemu::perform(job, &copy.domain, (&sending.options, &self.sockets), invitation);
+        let performed = qemu::perform(
+            job,
+            &copy.domain,
+            (&sending.options, &self.sockets),
+            (invitation, tls_name.as_deref()),
+        );
         sending.watches.lock().take();
         self.cookie = copy.watch(performed).map_err(|why| copy.blame(ACTION, why))?;
         departure.watch.iter().for_each(|watch| watch.ignore_aborts(false));

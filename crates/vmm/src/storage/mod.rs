@@ -33,10 +33,6 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 /// The paths on which a helper is stuck. They are not asked for again, or helpers would pile up.
 static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 
-/// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
-const NETWORK: [&str; 11] =
-    ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
-
 const PATH_BYTES: usize = 4096;
 const REPLY_BYTES: usize = 88;
 
@@ -322,9 +318,7 @@ impl Storage {
 
     /// Whether a file's inode number and times come from a server.
     pub fn is_on_network(&self, file: &Stat) -> io::Result<bool> {
-        let is_network =
-            |kind: String| NETWORK.contains(&kind.split('.').next().unwrap_or_default());
-        Ok(self.file_system(file)?.is_some_and(is_network))
+        Ok(self.mount_of(file)?.is_some_and(|mount| mount.is_on_network()))
     }
 
     /// The mount that a file was found on.

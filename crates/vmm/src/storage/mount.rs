@@ -2,6 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
+use rustix::mount::MountFlags;
+
+/// File systems whose inode numbers come from a server. `fuse` stands for `fuse.glusterfs` too.
+const NETWORK: [&str; 11] =
+    ["nfs", "nfs4", "fuse", "ceph", "cifs", "smb3", "9p", "virtiofs", "gfs2", "ocfs2", "lustre"];
+
+const RESTRICTIONS: [(&str, MountFlags); 3] =
+    [("ro", MountFlags::RDONLY), ("nosuid", MountFlags::NOSUID), ("noexec", MountFlags::NOEXEC)];
+
 /// A mounted file system.
 #[derive(Clone, Debug)]
 pub struct Mount {
@@ -11,20 +20,26 @@ pub struct Mount {
     pub keeps_labels: bool,
     /// Whether the kernel follows no link on it, and opens no device.
     pub is_inert: bool,
+    /// Its other flags that a remount would clear, unless it repeats them.
+    pub restrictions: MountFlags,
+    /// Where it is mounted.
+    pub point: PathBuf,
     /// The part of it that is mounted.
     root: PathBuf,
-    point: PathBuf,
     /// Where an overlay keeps what is written.
     upper_layer: Option<PathBuf>,
 }
 
 impl Mount {
-    pub(super) fn parse(line: &str) -> Option<Self> {
+    /// Reads one line.
+    pub fn parse(line: &str) -> Option<Self> {
         let (mount, source) = line.split_once(" - ")?;
         let (mut mount, mut source) = (mount.split(' ').skip(3), source.split(' '));
         let (root, point) = (unescaped(mount.next()?), unescaped(mount.next()?));
         let flags = Vec::from_iter(mount.next()?.split(','));
         let is_inert = flags.contains(&"nosymfollow") && flags.contains(&"nodev");
+        let restrictions = RESTRICTIONS.iter().filter(|(name, _)| flags.contains(name));
+        let restrictions = restrictions.map(|(_, flag)| *flag).collect();
         let (file_system, options) = (source.next()?.into(), source.nth(1).unwrap_or_default());
         let upper_layer = options.split(',').find_map(|it| it.strip_prefix("upperdir="));
         let keeps_labels = options.split(',').any(|it| it == "seclabel");
@@ -32,10 +47,16 @@ impl Mount {
             file_system,
             keeps_labels,
             is_inert,
+            restrictions,
             root,
             point,
             upper_layer: upper_layer.map(unescaped),
         })
+    }
+
+    /// Whether its inode numbers and times come from a server.
+    pub fn is_on_network(&self) -> bool {
+        NETWORK.contains(&self.file_system.split('.').next().unwrap_or_default())
     }
 
     /// Where an overlay keeps the file at `path` once it has been written.

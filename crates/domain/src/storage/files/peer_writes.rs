@@ -108,7 +108,7 @@ impl Libvirt {
                 Ok(_) => {
                     return Err(format!(
                         "whoever can write to {} could reach any file of this host, by a link; \
-                         mount it with `nosymfollow,nodev`",
+                         mount it with `nosymfollow,nodev`, or see why `systemctl status decant-storage` has not",
                         step.display()
                     ));
                 }

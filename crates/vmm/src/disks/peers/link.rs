@@ -30,6 +30,11 @@ impl Link {
         Some(Self { address: canonical(address), socket })
     }
 
+    /// Its near end.
+    pub fn near(&self) -> Option<SocketAddr> {
+        rustix::net::getsockname(&self.socket).ok()?.try_into().ok().map(canonical)
+    }
+
     /// `false` once the far end has hung up, which an idle client may not notice.
     pub fn is_open(&self) -> bool {
         let mut socket = [PollFd::new(&self.socket, PollFlags::RDHUP)];
