@@ -24,6 +24,9 @@ pub struct Image {
     /// Whether only a domain's definition names it, so that no QEMU has it open.
     #[serde(default)]
     pub only_defined: bool,
+    /// Whether it is a medium that a destination may lack, by its drive's `startupPolicy`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_optional: bool,
     /// What the destination must find there.
     pub expected: Expected,
     /// The sound bitmaps that the source will store in it, each as `TARGET/NAME`.
@@ -38,7 +41,15 @@ impl Image {
     /// One that is in no pool, that a QEMU has open, and that has no bitmaps.
     pub fn new(path: PathBuf, expected: Expected) -> Self {
         let (bitmaps, broken_bitmaps) = Default::default();
-        Self { path, volume: None, only_defined: false, expected, bitmaps, broken_bitmaps }
+        Self {
+            path,
+            volume: None,
+            only_defined: false,
+            is_optional: false,
+            expected,
+            bitmaps,
+            broken_bitmaps,
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use roxmltree::{Document, Node};
 
 use crate::message::Procedure;
 use crate::network_disks::NetworkImage;
+use crate::writer::Edits;
 use crate::xdr::{Decoder, Encoder};
 use crate::{Connection, Domain, DomainXml, Error};
 
@@ -32,6 +33,8 @@ pub struct Disk {
     pub is_writable: bool,
     /// Whether other guests may write it too.
     pub is_shareable: bool,
+    /// Whether it is a medium that is only read, and that a migration ejects if the destination lacks it.
+    pub is_optional: bool,
     /// Whether QEMU ignores every flush (`cache='unsafe'`).
     pub ignores_flushes: bool,
     /// Whether QEMU opens it with `O_DIRECT` (`cache='none'` or `'directsync'`).
@@ -105,6 +108,7 @@ impl Disk {
             format: attribute("driver", "type").unwrap_or("raw").into(),
             is_writable: children(disk, "readonly").next().is_none(),
             is_shareable: children(disk, "shareable").next().is_some(),
+            is_optional: is_optional(disk),
             ignores_flushes: attribute("driver", "cache") == Some("unsafe"),
             bypasses_cache: matches!(attribute("driver", "cache"), Some("none" | "directsync")),
             discards: attribute("driver", "discard") == Some("unmap"),
@@ -145,6 +149,29 @@ impl DomainXml<'_> {
     pub fn disks(&self) -> Vec<Disk> {
         self.all("devices/disk").map(Disk::read).collect()
     }
+
+    /// The XML with an empty drive for each optional medium that is among `files`.
+    pub fn with_ejected(&self, files: &[PathBuf]) -> String {
+        let mut edits = Edits::default();
+        for disk in self.all("devices/disk").filter(|disk| is_optional(*disk)) {
+            for source in children(disk, "source") {
+                if matches!(Source::read(source), Some(Source::File(file)) if files.contains(&file))
+                {
+                    edits.remove_attribute(source, "file");
+                    edits.remove(children(disk, "backingStore"));
+                }
+            }
+        }
+        edits.write(self.root())
+    }
+}
+
+/// libvirt would also leave out a whole disk, but only as a domain boots.
+fn is_optional(disk: Node<'_, '_>) -> bool {
+    let policy = children(disk, "source").find_map(|source| source.attribute("startupPolicy"));
+    matches!(disk.attribute("device"), Some("cdrom" | "floppy"))
+        && matches!(policy, Some("optional" | "requisite"))
+        && children(disk, "readonly").next().is_some()
 }
 
 impl Source {

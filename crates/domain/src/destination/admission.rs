@@ -40,6 +40,7 @@ fn check(
     offer.stream.iter().try_for_each(check_stream).map_err(failed)?;
     let tls_name = offer.stream.as_ref().map(|stream| qemu_tls::server_name(stream.flags));
     let tls_name = tls_name.transpose().map_err(failed)?.flatten();
+    let offer = &local.eject(libvirt, offer).map_err(failed)?;
     let settings = local.admit(libvirt, offer).map_err(failed)?;
     let accepted = Accepted::new(&settings, (domain, memory_mib), offer, carrier);
     let accepted = accepted.map_err(|objection| match objection {

@@ -29,9 +29,25 @@ pub struct LocalFiles {
     /// The places of the copies, and whether each is qcow2.
     pub(crate) copied: Vec<(PathBuf, bool)>,
     pub(crate) proven: Vec<PathBuf>,
+    /// The optional media that it lacks.
+    pub(crate) ejected: Vec<PathBuf>,
 }
 
 impl LocalFiles {
+    /// The offer, with empty drives for the media that this host lacks. libvirt would empty them too, unless
+    /// an unproven file turned up meanwhile.
+    pub(crate) fn eject(&self, libvirt: &Libvirt, offer: &Offer) -> Result<Offer, Error> {
+        let without = |xml: &str, files: &[PathBuf]| match files {
+            [] => Ok(xml.to_owned()),
+            _ => DomainXml::parse(xml).map(|xml| xml.with_ejected(files)),
+        };
+        // A file that gets such a name here later could be another tenant's disk.
+        let mut local = self.ejected.clone();
+        local.retain(|file| !libvirt.trusts_sources() && !is_within(file, &libvirt.directories));
+        let definition = offer.definition.as_deref().map(|xml| without(xml, &local)).transpose()?;
+        Ok(Offer { xml: without(&offer.xml, &self.ejected)?, definition, ..offer.clone() })
+    }
+
     /// Gives the settings by which to vet the offer of the domain that has these files.
     pub(crate) fn admit(&self, libvirt: &Libvirt, offer: &Offer) -> Result<Libvirt, String> {
         for xml in offer.definition.iter().chain([&offer.xml]) {
@@ -159,6 +175,7 @@ mod tests {
     fn a_source_names_only_what_it_has_brought_or_shown_and_only_as_that() {
         let host = Libvirt { local_directories: vec!["/local".into()], ..Libvirt::default() };
         let files = LocalFiles {
+            ejected: Vec::new(),
             chooser: Chooser::Decant,
             copied: vec![("/local/copy".into(), false)],
             proven: vec!["/local/base".into()],

@@ -15,6 +15,7 @@ use crate::Libvirt;
 use crate::storage::images::qcow2::{
     BACKING_FORMAT, DAMAGED, HEADER_BYTES, Header, bytes_in, number_in,
 };
+use crate::traits::has_operators_hook;
 use decant_vmm::storage::{Handle, Stat, Storage, open_files};
 
 /// Backing files count, and a header can name itself as one.
@@ -104,8 +105,10 @@ impl Resolved {
         self.files.push((file.clone(), inside));
         let is_image = matches!(file.role, Role::Image { .. });
         let Some(handle) = handle else {
+            // A hook may activate it. The header of a qcow2 image must be vetted before libvirt reads it.
+            let is_awaited = file.is_device && !file.is_qcow2 && has_operators_hook();
             // A dry run makes no file for a copy.
-            return if is_image && is_live && !is_local(&file.path, directories) {
+            return if is_image && is_live && !is_awaited && !is_local(&file.path, directories) {
                 Err(format!("{shown} does not exist"))
             } else {
                 Ok(None)

@@ -16,6 +16,7 @@ use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
 use crate::inventory::users::check_no_writer;
 use crate::ledger::Place;
+use crate::storage::absence::Absence;
 use crate::storage::arriving::locate;
 use crate::storage::copies::config_drive;
 use crate::storage::marking::{
@@ -94,6 +95,9 @@ impl Libvirt {
                 return self.verify_served(served).map(|()| Finding::default());
             }
             let path = locate(&mut libvirt, image)?;
+            if Absence::of(&storage, &path, image).is_some() {
+                return Ok(Finding::default());
+            }
             if let Expected::Identical { contents: Some(contents), .. } = expected {
                 config_drive::fill(&storage, &mut libvirt, &path, contents)
                     .map_err(|error| format!("cannot use `{}`: {error}", path.display()))?;

@@ -123,7 +123,8 @@ impl Libvirt {
             handling,
             is_open_ended: false,
         };
-        plan.network.add_defined(&facts.live, &facts.defined);
+        // The move proves each network disk where the XML for the destination has it.
+        plan.network.add_defined(&[&*facts.live, &facts.sent].concat(), &facts.defined);
         let mut checks = vec![self.check_exports(xml)];
         for path in &facts.uncarried_state {
             plan.defined.push(file(path.clone(), Handling::Shared));

@@ -15,6 +15,7 @@ use decant_vmm::disks::{
 };
 use decant_vmm::storage::{Stat, Storage};
 
+use super::absence::Absence;
 use super::error::DiskError;
 use super::kept::lineage::Heritage;
 use super::kept::loan::Loan;
@@ -46,6 +47,8 @@ pub struct ArrivingDisks {
     expected: Vec<Expected>,
     /// Those of them that are this host's own copies.
     hashed: Vec<Hashed>,
+    /// The devices that a hook is to activate in Prepare, which are proven after that.
+    awaited: Vec<(PathBuf, Expected)>,
     /// The proven images that are on the network.
     served: Vec<ServedImage>,
     /// See [`Image::bitmaps`].
@@ -66,6 +69,7 @@ pub struct ArrivingDisks {
 /// The outcome of the checks that a move and a dry run share.
 struct Checked {
     images: Vec<CheckedImage>,
+    awaited: Vec<(PathBuf, Expected)>,
     targets: Vec<Target>,
     local: LocalFiles,
 }
@@ -121,7 +125,7 @@ impl Libvirt {
             |image: &Image| matches!(image.expected, Expected::Vacant { can_seed: true, .. });
         let may_seed = chooser == Chooser::Decant && images.iter().any(is_copied);
         let loan = may_seed.then(|| Loan::for_move(self, domain)).flatten();
-        let Checked { images, targets, local } = self.check_images(
+        let Checked { images, awaited, targets, local } = self.check_images(
             &storage,
             (&mut connection, domain),
             (images, loan.as_ref()),
@@ -137,6 +141,7 @@ impl Libvirt {
             proven: Proven::hold(files)?,
             expected,
             hashed: images.into_iter().filter_map(|image| image.hashed).collect(),
+            awaited,
             served,
             bitmaps,
             broken_bitmaps,
@@ -194,6 +199,7 @@ impl Libvirt {
         (chooser, purpose): (Chooser, Purpose),
     ) -> Result<Checked, DiskError> {
         let (mut proven, mut copied) = (Vec::new(), Vec::new());
+        let (mut awaited, mut ejected) = (Vec::new(), Vec::new());
         for image @ Image { expected, .. } in images {
             if let Expected::Served(served) = expected {
                 self.verify_served(served)?;
@@ -203,7 +209,12 @@ impl Libvirt {
             if chooser == Chooser::Decant {
                 self.check_listed(&path, expected)?;
             }
-            if let Some(wanted) = wanted(image, path.clone()) {
+            if let Some(absence) = Absence::of(storage, &path, image) {
+                match absence {
+                    Absence::UntilHook => awaited.push((path, expected.clone())),
+                    Absence::Ejected => ejected.push(path),
+                }
+            } else if let Some(wanted) = wanted(image, path.clone()) {
                 copied.push((wanted, expected));
             } else if image.only_defined {
                 // No QEMU opens it in this move, so nothing later may expect to find it open.
@@ -268,13 +279,14 @@ impl Libvirt {
         let files = proven.iter().filter(|it| !it.file.is_device()).map(|it| it.path.clone());
         let local = LocalFiles {
             chooser,
+            ejected,
             copied: targets
                 .iter()
                 .map(|it| (it.wanted.path.clone(), it.wanted.format == "qcow2"))
                 .collect(),
             proven: files.chain(defined.map(|it| it.path.clone())).collect(),
         };
-        Ok(Checked { images: proven, targets, local })
+        Ok(Checked { images: proven, awaited, targets, local })
     }
 
     fn prove_base(
@@ -367,7 +379,11 @@ impl ArrivingDisks {
         let (libvirt, domain) = (&self.libvirt, &self.domain);
         libvirt.finish_last_departure(domain)?;
         let has_images = xml.disks().iter().any(|it| it.sources().next().is_some());
-        if has_images && self.proven.images.is_empty() && self.targets.is_empty() {
+        let has_proofs = self.proven.images.len() + self.awaited.len() + self.targets.len() > 0;
+        for file in &self.local.ejected {
+            tracing::info!(vm = domain.name, ?file, "this host lacks an optional medium");
+        }
+        if has_images && !has_proofs {
             return Err(DiskError::Unproven);
         }
         libvirt.check_labels(xml, |path| self.targets.iter().any(|it| it.wanted.path == path))?;
@@ -416,6 +432,7 @@ impl ArrivingDisks {
         pid: i32,
     ) -> Result<ProvenFiles, DiskError> {
         let storage = Storage::spawn()?;
+        self.prove_awaited(&storage, connection)?;
         let mut proven = self.account_for_open_files(&storage, connection, pid)?;
         for target in &self.targets {
             target
@@ -461,6 +478,26 @@ impl ArrivingDisks {
             self.booking.watch(qemu)?;
         }
         Ok(proven)
+    }
+
+    /// A QEMU that waits for its guest writes to no raw disk, so this is soon enough.
+    fn prove_awaited(
+        &mut self,
+        storage: &Storage,
+        connection: &mut Connection,
+    ) -> Result<(), String> {
+        if self.awaited.is_empty() {
+            return Ok(());
+        }
+        let mut images = self.proven.images.clone();
+        for (path, expected) in std::mem::take(&mut self.awaited) {
+            let (monitor, image) = ((&mut *connection, &self.domain), (&*path, &expected));
+            let proof = self.libvirt.prove(storage, monitor, image, Purpose::Move)?;
+            images.push((path, proof.file));
+            self.expected.push(expected);
+        }
+        self.proven = Proven::hold(images)?;
+        Ok(())
     }
 
     /// Fails if one of this host's own copies has been written to since its proof, by someone who ignores

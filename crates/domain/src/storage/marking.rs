@@ -124,7 +124,8 @@ impl Libvirt {
         for defined in &plan.defined {
             marked.extend(self.mark_defined(&marks, plan.chooser, defined)?);
         }
-        for Marked { path, image, .. } in &marked {
+        for Marked { path, image, .. } in &mut marked {
+            image.is_optional = is_optional_medium(&facts.live, path);
             if let Expected::Device { peers, .. } = &image.expected
                 && peers.iter().all(|it| !self.fails_over(it.address))
             {
@@ -180,6 +181,13 @@ impl Libvirt {
         }
         Ok(images)
     }
+}
+
+/// Whether the file at `path` is all of a medium that may be ejected, and no other disk has it.
+fn is_optional_medium(disks: &[Disk], path: &Path) -> bool {
+    let file = Source::File(path.into());
+    let mut users = disks.iter().filter(|disk| disk.sources().any(|it| *it == file)).peekable();
+    users.peek().is_some() && users.all(|disk| disk.is_optional && disk.below.is_empty())
 }
 
 /// Says which bitmaps each shared image will have. For a move, it also sees to it that QEMU will store them.

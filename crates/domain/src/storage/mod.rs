@@ -5,6 +5,7 @@
 //! destination           verify, book ─ Prepare ─ record ─ name ─ Finish ─ check ─ Resume
 //! ```
 
+pub(crate) mod absence;
 pub(crate) mod arriving;
 pub(crate) mod copies;
 pub(crate) mod error;
