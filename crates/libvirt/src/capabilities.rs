@@ -23,6 +23,8 @@ pub struct Emulator {
     pub path: String,
     /// Its machine types, aliases too.
     pub machine_types: BTreeSet<String>,
+    /// Those of them that a later release may lack.
+    pub deprecated: BTreeSet<String>,
 }
 
 /// The CPU that a running KVM guest sees.
@@ -98,7 +100,9 @@ fn emulator_in(capabilities: &str) -> Result<Option<Emulator>, Error> {
     Ok(architectures.find(|it| it.attribute("name") == own.as_deref()).and_then(|architecture| {
         let machines = architecture.descendants().filter(|it| is_named(*it, "machine"));
         let path = text_of(child(architecture, "emulator")?);
-        Some(Emulator { path, machine_types: machines.map(text_of).collect() })
+        let deprecated = machines.clone().filter(|it| it.attribute("deprecated") == Some("yes"));
+        let deprecated = deprecated.map(text_of).collect();
+        Some(Emulator { path, machine_types: machines.map(text_of).collect(), deprecated })
     }))
 }
 
@@ -144,12 +148,16 @@ mod tests {
     fn the_default_emulator_is_that_of_the_hosts_architecture() {
         let xml = "<capabilities><host><cpu><arch>x86_64</arch></cpu></host>
             <guest><arch name='i686'><emulator>/i386</emulator><machine>old</machine></arch></guest>
-            <guest><arch name='x86_64'><emulator>/x64</emulator><machine>pc-q35-7.2</machine>
+            <guest><arch name='x86_64'><emulator>/x64</emulator><machine deprecated='yes'>pc-q35-7.2</machine>
             <machine canonical='pc-q35-7.2'>q35</machine></arch></guest></capabilities>";
         let machine_types = ["pc-q35-7.2".into(), "q35".into()].into();
         assert_eq!(
             emulator_in(xml).unwrap(),
-            Some(Emulator { path: "/x64".into(), machine_types })
+            Some(Emulator {
+                path: "/x64".into(),
+                machine_types,
+                deprecated: ["pc-q35-7.2".into()].into()
+            })
         );
     }
 }

@@ -188,10 +188,23 @@ async fn dry_run(session: &Session, name: &str) -> Result<(), Error> {
             format!("{moves}\n{}", show::blockers(blockers, "\n")).trim_end().into()
         },
     );
+    if let Some(harm) = no_way_back(session, name, &plan).await {
+        show::note(format!("Beware: {harm}."));
+    }
     match plan.blockers[..] {
         [] => show::check_undoubted(plan.moves.iter().map(|it| &it.doubt)),
         _ => Err(Error::Blocked(format!("a drain of host {name} would be blocked"))),
     }
+}
+
+/// Set if the plan sends a guest from the host `name` to a newer QEMU.
+async fn no_way_back(session: &Session, name: &str, plan: &DrainPlan) -> Option<String> {
+    let version = session.controller.host(name).await.ok()?.qemu_version?;
+    let mut hosts = session.controller.hosts().await.ok()?;
+    hosts.retain(|host| {
+        plan.moves.iter().any(|it| it.source == name && it.destination == host.name)
+    });
+    show::versions::no_way_back((name, &version), &show::versions::of_hosts(&hosts))
 }
 
 async fn drain(

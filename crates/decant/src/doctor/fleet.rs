@@ -98,6 +98,8 @@ async fn hosts(all: &[Host], identity: Option<&Identity>) -> Vec<Finding> {
         );
         findings.push(warning(mixed).of("migration network"));
     }
+    let one_way = show::versions::no_way_back_in(&show::versions::of_hosts(all));
+    findings.extend(one_way.map(|harm| warning(harm).of("QEMU")));
     if let Some(odd) = well.iter().find(|it| it.features != well[0].features) {
         let [one, other] = [&well[0], odd].map(|it| format!("`{}` has {:?}", it.host, it.features));
         let advice = "they may refuse each other's VMs; give them one release and one `zero_pages`";

@@ -33,6 +33,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
             findings.extend(found.iter().map(check));
             findings.extend(found.iter().filter_map(|it| unused_log(libvirt, it)));
             findings.extend(ownerless_state(libvirt).map(|outcome| outcome.of("guest state")));
+            findings.extend(outlook(libvirt, &found).map(|outcome| outcome.of("QEMU")));
             findings.extend(free_pages(&found).map(|it| it.of("free pages")));
             findings.extend(unserved(libvirt, &found).map(|it| it.of("network disks")));
         }
@@ -71,6 +72,12 @@ fn unused_log(libvirt: &Libvirt, found: &Found) -> Option<Finding> {
     let cause = libvirt.why_log_is_unused(&found.name, &found.settings)?;
     let harm = "page tables would track its writes, so its postcopy may be long";
     Some(warning(format!("{harm}: {cause}")).of_domain(&found.name))
+}
+
+fn outlook(libvirt: &Libvirt, found: &[Found]) -> impl Iterator<Item = Outcome> {
+    let domains = Vec::from_iter(found.iter().map(|domain| (&*domain.name, &domain.demands)));
+    let unknown = |error| vec![format!("its machine types are not known: {error}")];
+    libvirt.outlook(&domains).unwrap_or_else(unknown).into_iter().map(warning)
 }
 
 /// Advice, and no warning: these domains move as safely as the others.

@@ -5,6 +5,7 @@ pub mod preparation;
 pub mod progress;
 pub mod report;
 pub mod rollout;
+pub mod versions;
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -7,7 +7,7 @@ use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use serde_json::{Value, json};
 
 /// The last major version whose way of reading disks is known.
-const NEWEST_MAJOR: u64 = 11;
+pub const NEWEST_MAJOR: u64 = 11;
 
 /// Why the engine cannot move a domain out of its QEMU, if it cannot.
 pub fn refusal(

@@ -4,6 +4,7 @@
 //! be told it is left out, and no host is ruled out for it.
 
 mod networks;
+mod outlook;
 mod storage;
 
 use std::collections::{BTreeMap, BTreeSet};
