@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One set-up and one plan](one-set-up.md): the source leads, the controller carries the offer, and the job lasts as long as its connection.
 - [Lock first, then look](lock-first-then-look.md): all that a move relies on, what holds each, and how a writer that ignores locks is noticed.
 - [A relay for QEMU's streams](relay.md). QEMU's stream and NBD go through the agents, and what made that stream slow.
+- [The shared storage protects itself](storage-protects-itself.md). A unit adds `nosymfollow,nodev`, and when it must not.
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.
 - [A flow of disk blocks](a-flow-of-blocks.md): its fence, its digests and the file's lock; and [a relay that answers the mirror's writes early](early-answers.md).
 - [Seeding a disk's copy](seeding.md): the bulk by the engine's streams, under a dirty bitmap.
@@ -317,7 +318,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [GD1](bug-gd1-data-file-in-a-later-header.md). A data file in a later header gives a guest a file of its destination.
 - [GD2](bug-gd2-neighbours-shared-file.md). An arriving domain can empty another domain's shared file.
 - [FR1](bug-fr1-own-name-passed-on.md). A call that repeated the domain's name was left to libvirt.
-- [FR2, FR3, FR5, FR6, FR8, FR11 and FR12](ordinary-hosts.md). Hosts between which `virsh migrate` worked, and a drain did not.
+- [FR2, FR3, FR5, FR6 and FR8 to FR12](ordinary-hosts.md). Hosts between which `virsh migrate` worked, and a drain did not.
 - [FR7](bug-fr7-set-up-grows-with-the-square.md). A move's set-up grew with the square of its disks.
 - [GD3](bug-gd3-entity-in-the-log.md). A password that looks like an entity reaches the proxy's log.
 - [GU1](bug-gu1-comma-gives-qemu-options.md). A comma in a firmware entry gave a guest a file of its destination.

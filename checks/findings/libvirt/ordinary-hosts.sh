@@ -31,7 +31,7 @@ noexec)
     on b mount -n -t overlay writable -o "lowerdir=/usr/lib,upperdir=$W/b/upper,workdir=$W/b/work" /usr/lib || fail "no /usr/lib" ;;
 tls)
     [ "$3" = local ] && place=/var/lib/libvirt/images || place=/srv/vms
-    ENGINE=libvirt CARD=$(disk $place/web.qcow2) ;;
+    ENGINE=libvirt CARD=$(disk "$place/web.qcow2") ;;
 hook)
     truncate -s 16M "$W"/{lun,other}; mkdir -p "$W"/{a,b}/run/vg
     block_device a /run/vg/web "$W/lun"; block_device a /run/vg/other "$W/other"
@@ -49,9 +49,11 @@ medium)
 mount)
     mount_anew() { on b sh -ec "umount -nl /srv/vms; mount -n --bind -o noexec $W/shared /srv/vms" || fail "mount"; }
     protect() { on b decant protect-storage --config "$W/b/agent.toml" 2>&1; }
+    # shellcheck disable=SC2317,SC2329 # `await` calls it.
     is_inert() { on b grep -q ' /srv/vms [^ ]*nodev,noexec[^ ]*nosymfollow' /proc/self/mountinfo; }
     mount_anew; mkdir "$W/shared/images"; ln -s ../guest "$W/shared/images/latest"
-    [[ $(protect) = *images/latest* ]] && on b test -e /srv/vms/images/latest || bug "an operator's link is broken, or not named"
+    [[ $(protect) = *images/latest* ]] || bug "an operator's link is not named"
+    on b test -e /srv/vms/images/latest || bug "an operator's link is broken"
     rm "$W/shared/images/latest"; protect; is_inert || bug "the storage is not protected"
     # A peer's link must not get the storage mounted without that.
     ln -s /etc/passwd "$W/shared/images/latest"
@@ -68,15 +70,16 @@ esac
 boot a web "$CARD"; fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$1" = hook ]; then
     migrate web b
-    ! runs b web && advances a web || bug "the guest runs on another disk, or not at all"
+    ! runs b web || bug "the guest runs on another disk"
+    await 60 advances a web || bug "the guest does not run on"
     grep -q 'is the device' "$W/outcome" || bug "the move has failed before the hook's device was proven"
     await 60 test ! -e "$W/b/run/vg/web" || bug "the hook has not released the device"
-    activates web; migrate web b; advances b web || bug "web does not run on b"
+    activates web; migrate web b; await 60 advances b web || bug "web does not run on b"
     fine "the guest has moved, onto its own disk"
 fi
 await 30 decant host drain a --dry-run || bug "the dry run fails: $(decant host drain a --dry-run 2>&1)"
 timeout 90 decant host drain a >"$W/drain" 2>&1 || bug "the drain fails: $(tail -n 3 "$W/drain")"
-advances b web || bug "web does not run on b"
+await 60 advances b web || bug "web does not run on b"
 decant migration list --json | grep -q "\"engine\": *\"$ENGINE\"" || bug "$ENGINE has not carried it"
 [ "$1" != medium ] || ! v b domblklist web | grep tools.iso || bug "the drive is not empty"
 fine "the host is drained"

@@ -104,8 +104,7 @@ impl Libvirt {
         let mut addresses = resolve(there);
         if is_ceph(there) {
             let has_monitor = addresses.iter().any(|it| image.resolved.contains(&it.ip()));
-            // Monitors get replaced. The OSDs below, and the proof in the pause, show that it is one image.
-            if !has_monitor && !image.is_proven && !there.servers.iter().all(|it| it.is_path()) {
+            if !has_monitor && !there.servers.iter().all(|it| it.is_path()) {
                 return Err(format!("{name} has other monitors here than on the source; {remedy}"));
             }
             let osds = peers.iter().map(|it| it.address).collect();

@@ -284,7 +284,13 @@ pub(crate) fn redirect<'a>(images: impl Iterator<Item = &'a mut Image>, disks: &
         let is_it =
             |it: &(&String, &NetworkImage)| *it.0 == served.target && it.1.is_top == served.is_top;
         if let Some(at) = theirs.iter().position(is_it) {
-            served.there = theirs.remove(at).1.location.clone();
+            let there = theirs.remove(at).1.location.clone();
+            // That is how a guest gets Ceph's present monitors. The destination's QEMU must still be
+            // connected to one of this QEMU's OSDs, and pass the proof in the pause.
+            if served.is_proven && is_ceph(&there) && there.servers != served.there.servers {
+                served.resolved.extend(resolve(&there).iter().map(SocketAddr::ip));
+            }
+            served.there = there;
         }
     }
 }
@@ -292,6 +298,24 @@ pub(crate) fn redirect<'a>(images: impl Iterator<Item = &'a mut Image>, disks: &
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_caller_may_replace_the_monitors_only_of_an_image_that_is_proven() {
+        let disk = |monitor| {
+            let source =
+                format!("<source protocol='rbd' name='a/b'><host name='{monitor}'/></source>");
+            Disk::all_in(&format!("<domain><devices><disk>{source}</disk></devices></domain>"))
+                .unwrap()
+        };
+        let old = disk("192.0.2.1").remove(0);
+        for is_proven in [true, false] {
+            let mut image =
+                image_of(ServedImage { is_proven, ..by_name(&old, &old.on_network[0]) });
+            redirect([&mut image].into_iter(), &disk("192.0.2.2"));
+            let Expected::Served(served) = image.expected else { unreachable!() };
+            assert_eq!(served.resolved.contains(&[192, 0, 2, 2].into()), is_proven);
+        }
+    }
 
     #[test]
     fn a_network_disk_that_has_no_proof_needs_the_operators_word() {
