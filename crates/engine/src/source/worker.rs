@@ -299,9 +299,6 @@ impl Workers {
         let is_encoded = self.features.contains(delta::FEATURE)
             && deltas.is_wanted(batch, || flow.rate().is_some_and(|rate| rate < SLOW_LINK));
         let read = self.outbox().read(batch, body, is_encoded.then_some(deltas));
-        if read.is_ok() {
-            this.count_pages(body);
-        }
         let is_over = this.is_released() || self.outbox().is_closed();
         // This agent may have stood still since the pause, and not know yet what its guard has done.
         let is_taken_back =
@@ -309,7 +306,7 @@ impl Workers {
         if is_over || is_taken_back || self.outbox().reader.check().is_err() {
             Ok(false)
         } else {
-            read.map(|()| true)
+            read.inspect(|()| this.count_pages(body)).map(|()| true)
         }
     }
 
