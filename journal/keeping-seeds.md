@@ -24,6 +24,17 @@ Prepare opens the disk's real path, so a seed has that name for a moment. The re
 The first idea was that the move away had completed. That is not enough: the guest may since have been lost with its host, and restored from a backup that is older than the old disk.
 So each destination notes which completed moves have filled which file, and passes that *lineage* on with each offer. An old disk is overwritten only for a disk whose lineage has the move that left it.
 
+That was not enough either (KS2). The lineage belonged to the file, by its inode, so it outlived a restore into that same file or device, and a revert to a snapshot. A test lost its old disk so at the first try.
+
+| to end that | |
+| --- | --- |
+| Seal the disk as its guest stops, and compare at the next start | It needs a hook at each stop and start, and an agent that was there for both. A revert happens inside the start. A device's seal does not outlast a reboot. |
+| Never overwrite: copy the old file locally, and compare that | It needs no proof, but twice the space and a whole local copy without reflinks. A volume has no second place, so it would need the proof all the same. |
+| The lineage belongs to one *tenure*: a QEMU's identity, and libvirt's number for the image in it | **Taken.** Both are noted after Prepare, and compared by whoever asks, so no event has to be seen. libvirt has started a new QEMU for every revert since 7.10. The number is new after an unplug or a block copy, and the same after a snapshot and its commit. |
+
+The price: a guest that was shut off and started while it was away sends its whole disk back, where digests had served. Its volume must be zeroed by hand, and `host clean` leaves its old file, and says why.
+What anyone writes into a disk while its QEMU holds it still counts as the guest's. No host can tell a restore from inside the guest from its other writes.
+
 It must also be unchanged since the pause, and not only since it was set aside: someone may have resumed the source's copy in between. The pause's stamp is kept in memory, which also rules out a file that a power cut has left without its cached writes.
 
 | to prove a device unchanged | |
@@ -53,7 +64,13 @@ The two agents agree on a pass at the stream port, since under a controller they
 
 A device is not copied ahead. A crash in a pass would leave it with data that nothing proves to be decant's, so that a lost seed would cost a zeroing by hand. A marker in place of its first block would mend that.
 
-A bitmap can be read only through QEMU's one NBD server, which libvirt needs for a pull backup. So the server runs only while it is used, and KS1 is what remains. Holding libvirt's job meanwhile would have such a backup wait and not fail, but would show the tenant a migration every few seconds.
+A bitmap can be read only through QEMU's one NBD server, which libvirt needs for a pull backup. So the server runs only while it is used, and KS1 is what remains. `files/backup-beside-a-copy-ahead.py` shows it. These were weighed, and none was built:
+
+| to end KS1 | |
+| --- | --- |
+| Hold libvirt's job while the server runs, so that a tenant's command waits | The only job that a client can hold is a migration's. The tenant and the agent's own scans would see one every few seconds, and a frozen agent would bar every command on the domain. |
+| Another kind of export, FUSE or vhost-user | It frees the server for a backup, but shows no bitmap. Any export keeps its disk from being resized or detached. |
+| No export at all | It would end the kind. A bitmap could be merged into a scratch qcow2 file, which QEMU stores as it closes that. But the agent would have to read bases and compressed clusters by itself, and would lose its check of what it reads against what QEMU does. |
 
 **Tests.** `disks::seeds` in the lab. Its `planted_…` tests show that each rule's planted bug corrupts a disk, loses an old one, or leaves one under its real name.
 A bug that sealed a failed pass as whole did no harm, and was dropped: the bitmap of a new version exists only once its pass has come through.

@@ -93,12 +93,19 @@ class Writer(Domain):
 
     def start(self, host: VolumeHost) -> str:
         if not (refusal := super().start(host)):
+            # Nothing shows any more that it has outgrown the other host's volumes.
+            self.has_left_cleanly = False
             self.judge_scan()
         return refusal
 
     def start_or_fail(self) -> None:
         if refusal := self.start(self.host):
             raise Violation(f"the guest cannot start from its definition: {refusal}")
+
+    def start_as_restored(self) -> None:
+        """Its disks could have been given a backup that is older than the other host's old ones."""
+        self.start_or_fail()
+        self.precious |= digests([path for disk in self.local for path in self.kept_elsewhere(disk) if "decant-old" in path.name])
 
     def check_backups(self, has_died: bool) -> None:
         """soak.py judges those."""
@@ -164,13 +171,11 @@ class Writer(Domain):
                 self.read_console()
                 if event != "restart":
                     self.write_offline(disk, first, values, is_below=event != "offline write")
-                self.start_or_fail()
+                self.start_as_restored()
             case "restore into a new file":
                 self.tenant(f"destroy {name} --graceful")
                 self.host.sh(f"cp --sparse=always {disk.path} {disk.path}.new && mv {disk.path}.new {disk.path} && sync -f {disk.path}")
-                self.start_or_fail()
-                # It could have been a backup that is older than the old disk.
-                self.precious |= digests([path for path in self.kept_elsewhere(disk) if "decant-old" in path.name])
+                self.start_as_restored()
             case "shrink and grow":
                 self.rest()
                 for size in 8 << 20, disk.size:

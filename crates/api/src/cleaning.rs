@@ -1,6 +1,6 @@
 //! Removing the old disks that moves have set aside on a host.
 //!
-//! One goes only if its guest runs on a disk that has come from it, by moves that have all completed.
+//! One goes only if its guest has run without a stop on what came of it, through moves that have all completed.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

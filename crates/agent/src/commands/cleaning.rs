@@ -30,6 +30,6 @@ impl Agent {
         let spec =
             self.host.lock().inventory.entries.values().find(runs).map(|entry| entry.spec.clone());
         let domain = handle_of(&spec.ok_or_else(|| RequestError::NotRunning(uuid.into()))?)?;
-        decant_domain::disk_lineages(domain.uuid).map_err(internal)
+        decant_domain::disk_lineages(self.libvirt()?, &domain).map_err(internal)
     }
 }

@@ -443,6 +443,10 @@ impl ArrivingDisks {
             copy.confirm()?;
             copy.hold_for(pid)?;
         }
+        if self.is_decants && !self.targets.is_empty() {
+            let (monitor, may_seed) = ((connection, &self.domain), self.loan.is_some());
+            proven.heritage = Heritage::of(&self.libvirt, monitor, &self.targets, may_seed);
+        }
         let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
             Some(ledger::Place { path: it.real.clone(), place: place_id(&it.found?).ok()? })
         });
@@ -468,9 +472,6 @@ impl ArrivingDisks {
             // That only has a retry send everything, unless an older seed has kept its version.
             let is_needed = self.targets.iter().any(|target| target.older.is_some());
             loan.begin(files).or_else(|error| if is_needed { Err(error) } else { Ok(()) })?;
-        }
-        if self.is_decants {
-            proven.heritage = Heritage::of(&self.libvirt, &self.targets, self.loan.is_some());
         }
         if !std::mem::take(&mut self.targets).is_empty()
             && let Some(qemu) = Process::adopt(pid.cast_unsigned())?

@@ -72,6 +72,7 @@ impl Libvirt {
         // libvirt's call for one disk's size asks QEMU about all of them.
         let drives = plan.copied().next().map(|_| libvirt.qmp(domain, "query-block", json!({})));
         let drives = drives.transpose().map_err(text)?.unwrap_or_default();
+        let lineages = lineage::of_domain(&marks.storage, (libvirt, domain)).map_err(text)?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
@@ -91,7 +92,7 @@ impl Libvirt {
                     below: None,
                     meets_own_definition: false,
                     can_seed: carrier == MigrationEngine::Decant,
-                    lineage: lineage::of_disk(&marks.storage, domain, &path),
+                    lineage: lineages.get(&path).cloned().unwrap_or_default(),
                 },
             };
             marked.push(Marked::new(path, there, handling, expected));

@@ -84,8 +84,19 @@ pub(super) enum State {
 pub(crate) struct Descent {
     pub path: PathBuf,
     pub place: String,
+    /// That of the guest's arrival. Under any other, the disk may have been restored.
+    pub tenure: Tenure,
     /// The moves that have brought its contents, the latest first. Each of them has completed.
     pub moves: Vec<MigrationId>,
+}
+
+/// Names the time for which one QEMU has one image open.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    /// The process's identity.
+    pub qemu: String,
+    /// libvirt's number for the image, which it never gives again in that QEMU.
+    pub image: u32,
 }
 
 impl Seed {

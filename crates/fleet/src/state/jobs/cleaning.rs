@@ -1,7 +1,7 @@
 //! Decides which of a host's old disks their guests have outgrown.
 //!
 //! That a domain of the same UUID runs proves nothing: it may have been made anew, or restored from a
-//! backup, after a move that lost it. So its host must show that its disk has come from the old one.
+//! backup. So its host must show that the guest has held its disk ever since it left the old one.
 
 use decant_api::cleaning::{CleanHost, DiskLineage, OldDisk, SetAsideFile};
 use decant_api::{VmState, word};
@@ -39,9 +39,9 @@ pub enum Keep {
     /// The guest's host has not said where its disks came from.
     #[error("the host of its guest cannot vouch for it: {0}")]
     Unvouched(String),
-    /// The guest runs on another disk.
+    /// The guest runs on another disk, or its disk may have been restored.
     #[error(
-        "the disk that its guest has on host `{0}` is not known to have come from it, so this may be the newest copy"
+        "its guest, on host `{0}`, is not known to have run without a stop on what came of it, so this may be the newest copy; remove it by hand once nobody needs it"
     )]
     Unrelated(String),
 }

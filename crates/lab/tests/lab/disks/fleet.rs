@@ -190,20 +190,21 @@ fn an_old_disk_is_removed_only_while_its_guest_runs_on_what_came_of_it() {
         hosts.expect_verdict(None)?;
         ensure!(hosts.clean_a("--older-than 1h")?.is_some_and(|why| why.contains("too lately")));
 
-        rig.virsh("b", "destroy web")?;
-        hosts.expect_verdict(Some("may be its only copy"))?;
-        // As after a restore from a backup.
-        rig.script(
-            "b",
-            &format!("mv {disk} {disk}.new; qemu-img create -f qcow2 {disk} 1G; virsh start web"),
-        )?;
-        hosts.expect_verdict(Some("may be the newest copy"))?;
-        rig.script("b", &format!("virsh destroy web; mv {disk}.new {disk}; virsh start web"))?;
-        hosts.expect_verdict(None)?;
-
         let silent = rig.testbed.host("b").kill_agent()?;
         hosts.expect_verdict(Some("cannot vouch"))?;
         (silent.heal)()?;
+        rig.script("b", &format!("mv {disk} {disk}.own; touch {disk}"))?;
+        hosts.expect_verdict(Some("may be the newest copy"))?;
+        rig.script("b", &format!("mv {disk}.own {disk}"))?;
+        hosts.expect_verdict(None)?;
+
+        rig.virsh("b", "snapshot-create-as web then")?;
+        hosts.expect_verdict(None)?;
+        rig.virsh("b", "snapshot-revert web then")?;
+        hosts.expect_verdict(Some("may be the newest copy"))?;
+        rig.virsh("b", "destroy web")?;
+        hosts.expect_verdict(Some("may be its only copy"))?;
+
         hosts.boot_with("rescue", &old, "", "")?;
         hosts.expect_verdict(Some("`rescue` names it"))?;
         rig.script(

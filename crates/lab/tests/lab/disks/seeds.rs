@@ -369,13 +369,16 @@ fn comes_back_after(tenant: &str, setting: Setting<'_>) -> Result<()> {
     Ok(())
 }
 
-fn restarts(setting: Setting<'_>) -> Result<()> {
-    comes_back_after("virsh destroy --graceful web; virsh start web", setting)
+fn loses_its_bitmap(setting: Setting<'_>) -> Result<()> {
+    let remove = r#"first() { virsh qemu-monitor-command web query-block | grep -o "$1" | head -1; }
+        node=$(first '"node-name":"[^"]*"') name=$(first '"name":"decant-kept-[0-9a-f]*"')
+        virsh qemu-monitor-command web block-dirty-bitmap-remove "\"node\":${node#*:}" "$name" | grep return"#;
+    comes_back_after(remove, setting)
 }
 
 #[test]
-fn after_a_restart_the_way_back_goes_by_digests() {
-    sound(restarts);
+fn without_its_bitmap_the_way_back_goes_by_digests() {
+    sound(loses_its_bitmap);
 }
 
 fn shrinks(setting: Setting<'_>) -> Result<()> {
@@ -393,7 +396,7 @@ fn after_a_shrink_and_a_growth_the_way_back_goes_by_digests() {
 
 /// The guest leaves `a`, something is done there or on `b`, and the guest comes back to a new file.
 fn keeps_old_disk((host, script): (&str, &str), setting: Setting<'_>) -> Result<()> {
-    let site = Site::start(Kind::Raw, setting, "")?;
+    let site = Site::start(Kind::Qcow2, setting, "")?;
     site.migrate("b").and_then(|_| site.await_old_disk("a"))?;
     site.run(host, script)?;
     site.hosts.expect_on("web", "b")?;
@@ -414,13 +417,24 @@ fn an_old_disk_that_someone_has_written_to_is_not_overwritten() {
 }
 
 fn is_restored(setting: Setting<'_>) -> Result<()> {
-    let restore = format!("virsh destroy web; cp {} new; mv new web; virsh start web", reference());
+    let backup = reference();
+    let restore =
+        format!("virsh destroy web; qemu-img convert -n -O qcow2 {backup} web; virsh start web");
     keeps_old_disk(("b", &restore), setting)
 }
 
 #[test]
 fn an_old_disk_is_not_overwritten_for_a_guest_that_was_restored_from_a_backup() {
     sound(is_restored);
+}
+
+/// As when a disk is unplugged, restored and plugged in again, which this guest could not acknowledge.
+#[test]
+fn an_old_disk_is_not_overwritten_if_the_guests_qemu_has_let_go_of_its_disk_meanwhile() {
+    let copy = "virsh blockcopy web vda --format qcow2 --transient-job --pivot --wait";
+    let away_and_back =
+        format!("{copy} {LOCAL}/away; {copy} {LOCAL}/web --reuse-external; rm away");
+    sound(|setting| keeps_old_disk(("b", &away_and_back), setting));
 }
 
 #[test]
@@ -649,7 +663,7 @@ macro_rules! planted {
 planted! {
     planted_trust_in_a_changed_seed: "ChangedSeedTrusted", "the copy is wrong", is_damaged;
     planted_trust_in_a_seed_that_changed_in_a_pass: "ChangedSeedTrusted", "the copy is wrong", is_damaged_in_a_pass;
-    planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", restarts;
+    planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", loses_its_bitmap;
     planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", shrinks;
     planted_late_bitmap: "WayBackBitmapLate", "the copy is wrong", |setting| comes_back(Kind::Raw, setting);
     planted_reuse_of_an_unrelated_disk: "UnrelatedOldDiskReused", "the old disk has gone", is_restored;
