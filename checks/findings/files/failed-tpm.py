@@ -17,8 +17,13 @@ def test():
     # Only the TPM's disk fills, so QEMU does not stop the guest first.
     a.sh("mount -n --mkdir -t tmpfs -o size=1m,mode=711 tpm /var/lib/libvirt/swtpm")
     web, calls = Domain("web", a, Pick()), []
-    a.sh("cat /dev/zero >/var/lib/libvirt/swtpm/filler", check=False)
-    wait(lambda: "tpm" in web.read_console().failed, 60, "a write to the TPM to fail")
+
+    def has_failed():
+        # A write that is under way as the disk fills frees the old state's room, which is enough for every later one.
+        a.sh("cat /dev/zero >>/var/lib/libvirt/swtpm/filler", check=False)
+        return "tpm" in web.read_console().failed
+
+    wait(has_failed, 60, "a write to the TPM to fail")
     a.sh("rm /var/lib/libvirt/swtpm/filler")
     for disk in "vda", "vdc":
         web.create_image(b, disk)
