@@ -104,9 +104,10 @@ def start_all(fleet: Fleet, record: Record) -> None:
     while True:
         for name in set(virsh("list", "--inactive", "--name", check=False).out.split()) & set(fleet.domains):
             answer = virsh("start", name, check=False)
-            if not answer.code or last_said.get(name) != answer.err:
+            cause = answer.err.rpartition(":")[2]
+            if not answer.code or last_said.get(name) != cause:
                 record.add("start", vm=name, code=answer.code, said=answer.err)
-            last_said[name] = answer.err
+            last_said[name] = cause
         time.sleep(1)
 
 

@@ -121,7 +121,7 @@ def hold_moves(domain: str, record: Record) -> None:
 
 def watch_console(domain: Domain, record: Record) -> None:
     """Notes when the console had how many bytes. Neither QEMU nor swtpm syncs what a guest writes to its flash or TPM, so this does."""
-    noted = 0
+    noted, printed_at = 0, 0.0
     while True:
         time.sleep(0.2)
         if not domain.console.exists() or (status := domain.console.stat()).st_size == noted:
@@ -131,6 +131,10 @@ def watch_console(domain: Domain, record: Record) -> None:
             console.seek(max(noted - 64, 0))
             lines = list(parse(console.read(status.st_size - console.tell())))
         is_news, noted = noted > 0 or time.time() - status.st_mtime < 0.5, status.st_size
+        # swtpm renames a file that it has not synced, so a cut could empty the TPM of a guest that never moved. This binds only its later files.
+        if is_news and status.st_mtime - printed_at > 1:
+            run("chattr", "+S", domain.state[1].parent, check=False)
+        printed_at = status.st_mtime
         written = [line for line in lines if line.store in STATE]
         if is_news and written and not run("sync", *domain.state, domain.state[1].parent, check=False).code:
             record.add("synced", vm=domain.name, boot=written[-1].boot, value=written[-1].value)

@@ -7,6 +7,7 @@ import signal
 import struct
 import subprocess
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 from fleet import Record, run
@@ -27,20 +28,35 @@ class Machine:
         self.boot()
 
     def boot(self) -> None:
-        script = f"""mount -no loop,discard {self.image} {self.disk}; ip link set lo up
+        script = f"""mount -no loop,discard,noauto_da_alloc {self.image} {self.disk}; ip link set lo up
             ip link add eth0 address 02:00:00:00:00:{self.name[1:]:0>2} type veth peer {self.name} netns {os.getpid()}
             ip address add {self.address}/24 dev eth0; ip link set eth0 up; nsenter -t {os.getpid()} -n ip link set {self.name} master net up
             exec unshare -pf --kill-child --mount-proc "$@" """
         self.process = self.record.spawn("rig", "unshare", "-mn", "sh", "-ec", script, "sh", *self.command)
+        while not self.first_process():
+            time.sleep(0.05)
+
+    def first_process(self) -> int:
+        """0 until the machine is set up. Its end kills all the others."""
+        own = Path(f"/proc/{self.process.pid}/task/{self.process.pid}")
+        return int((own / "children").read_text() or 0) if (own / "comm").read_text() == "unshare\n" else 0
 
     def cut(self) -> None:
         # This keeps the file system from being unmounted, and so synced, when its processes end.
         disk = os.open(f"/proc/{self.process.pid}/root{self.disk}", os.O_RDONLY)
         run("ip", "link", "delete", self.name)
-        os.kill(int(Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text()), signal.SIGKILL)
+        os.kill(self.first_process(), signal.SIGKILL)
         self.process.wait()
         fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(disk)
+
+
+def cut(machines: Collection[Machine], seconds: float) -> None:
+    for machine in machines:
+        machine.cut()
+    time.sleep(seconds)
+    for machine in machines:
+        machine.boot()
 
 
 def run_fleet(rig: list[str], operators: list[str], record: Path, seconds: int, gap_s: float) -> None:
@@ -58,13 +74,7 @@ def run_fleet(rig: list[str], operators: list[str], record: Path, seconds: int, 
     end = time.time() + seconds
     while time.time() + gap_s < end:
         time.sleep(gap_s * random.uniform(0.5, 1.5))
-        victim = random.choice(hosts * 3 + controllers)
-        victim.cut()
-        time.sleep(random.uniform(1, 8))
-        victim.boot()
+        cut(set(random.choices(hosts * 3 + controllers, k=random.choice([1, 1, 2]))), random.uniform(1, 8))
     # Each guest reads all its cells as it boots.
-    for host in hosts:
-        host.cut()
-    for host in hosts:
-        host.boot()
+    cut(hosts, 1)
     clients.wait()
