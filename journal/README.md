@@ -545,6 +545,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [RE11](bug-re11-offer-hangs-domain.md). A move just after a backup's start held up the domain for 30 s.
 - [RQ1, RQ3](bug-rq1-suspend-undone-by-a-failure.md). A move that failed undid a suspend or a resume.
 - [RQ2](bug-rq2-both-hosts-lose-power.md). A guest's only disk stayed set aside, and the doctor advised removing it.
+- [TP1](bug-tp1-empty-tpm-state.md). A destination's power cut left an empty TPM state.
 - [RQ9](bug-rq9-cut-off-leader-stays.md). A leader that was cut off from all agents led for longer than 10 s.
 - [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
 - [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.

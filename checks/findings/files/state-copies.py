@@ -5,6 +5,7 @@
     shared          still there, if the hosts share the variables' directory unknown to decant
     power-cut       out of another domain's reach while the source is in doubt, and gone once the controller has told it
     lost-power      still in place on a destination that has lost power after Finish, since they may be the newest, and gone once the source is resumed
+    committed       on the destination's disk by the commit, on a file system that does not write a file's data when it replaces another
     edited          not on a source whose definition was edited after the pause
     ownerless       the doctor lists those that an earlier release has left
 """
@@ -25,11 +26,12 @@ def boot(host):
 
 
 def start_fleet():
+    """With `proxy-stream` too, a controller orders its moves."""
     sh(f"mount -n --bind -o nosymfollow,nodev {SHARED} {SHARED}")
     a, b = hosts = [Host("a"), Host("b")]
     prepare_storage(hosts)
     for host in hosts:
-        host.serve()
+        host.serve(trusts_peers=WAY == "proxy-stream")
     controller, web = start_controller(hosts), boot(a)
     wait(lambda: "running" in sh(f"{DECANT} vm list"), 60, "the controller to list it")
     return a, b, controller, web
@@ -127,6 +129,20 @@ def lost_power():
     controller.send_signal(signal.SIGCONT)
     wait(lambda: "resumed" in sh(f"{DECANT} vm resolve web --resume", check=False), 90, "the source to be resumed")
     return left_on(b, web) + restart(web)
+
+
+def committed():
+    (a, b, _, web), finishes = start_fleet(), threading.Event()
+    sh(f"mount -n -o remount,noauto_da_alloc {b.root}/image {b.root}/disk")
+    b.on_call = lambda procedure: procedure == FINISH and (finishes.set(), threading.Event().wait())
+    sh(f"{DECANT} vm migrate web --to b --no-wait")
+    assert finishes.wait(90), "Finish never came"
+    keys = b.path(web.tpm).read_bytes()
+    assert len(keys) == a.path(web.tpm).stat().st_size, "the destination's swtpm has not written the guest's state"
+    b.power_off()
+    b.forget_unsynced()
+    kept = b.path(web.tpm).read_bytes()
+    return [f"after a power cut the TPM's file has {len(kept)} other bytes, not the guest's {len(keys)}"] * (kept != keys)
 
 
 def edited():

@@ -267,7 +267,9 @@ impl Vmm for Arrival {
         self.is_loading.store(false, Ordering::Relaxed);
         drop(waiting);
         let checked = self.disks.lock().iter().try_for_each(ArrivingDisks::before_commit);
-        checked.map_err(|why| Error::failed("take the guest", why))
+        checked.map_err(|why| Error::failed("take the guest", why))?;
+        let synced = self.copy.record().proven.map_or(Ok(()), |it| it.state.sync_tpm());
+        synced.map_err(|why| Error::failed("take the guest", why))
     }
 
     fn resume(&self) -> Result<(), Error> {

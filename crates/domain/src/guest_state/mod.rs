@@ -2,7 +2,8 @@
 //!
 //! QEMU and swtpm write them to the destination's files, but neither syncs them, and swtpm runs on from memory
 //! if its write fails. The source's libvirt deletes the TPM's state with the definition, and nothing can
-//! replace its keys. So the guest runs only once that state is written, and is defined only once it is synced.
+//! replace its keys. So the move commits only once the TPM's state is synced, the guest runs only once all is
+//! written, and it is defined only once all is synced.
 
 pub(crate) mod state_copies;
 pub(crate) mod tpm;
@@ -143,15 +144,26 @@ impl GuestState {
         )))
     }
 
-    /// Makes the files, and their names, outlast a power cut.
-    pub fn sync(&self) -> Result<(), String> {
-        let mut paths = self.unshared.iter().flat_map(|it| it.ancestors().take(SYNCED_LEVELS));
-        paths.try_for_each(|path| match crate::durable::sync(path) {
-            // The second is of a file system that has nothing to sync, as `/dev` or a read-only root.
-            Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::EINVAL)) => Ok(()),
-            synced => synced.map_err(|error| format!("cannot sync {}: {error}", path.display())),
-        })
+    /// Call it once QEMU has loaded the guest, before the commit. From then on the guest's next start may be
+    /// here, and a power cut would leave it an empty file, or the new TPM that Prepare has made.
+    pub fn sync_tpm(&self) -> Result<(), String> {
+        let tpm = self.tpm.iter().map(|it| &it.0).chain(self.single_tpm.iter().map(|it| &it.0));
+        sync_files(tpm.filter(|it| self.unshared.contains(it)))
     }
+
+    pub fn sync(&self) -> Result<(), String> {
+        sync_files(self.unshared.iter())
+    }
+}
+
+/// Makes the files, and their names, outlast a power cut.
+fn sync_files<'a>(files: impl Iterator<Item = &'a PathBuf>) -> Result<(), String> {
+    let mut paths = files.flat_map(|it| it.ancestors().take(SYNCED_LEVELS));
+    paths.try_for_each(|path| match crate::durable::sync(path) {
+        // The second is of a file system that has nothing to sync, as `/dev` or a read-only root.
+        Err(it) if matches!(it.raw_os_error(), Some(libc::ENOENT | libc::EINVAL)) => Ok(()),
+        synced => synced.map_err(|error| format!("cannot sync {}: {error}", path.display())),
+    })
 }
 
 /// Whether a file still has the template's UEFI variables, or an earlier stay's. QEMU writes the guest's own
