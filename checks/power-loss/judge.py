@@ -14,6 +14,8 @@ from stores import STORES, Boot, Line, boots_of, judge_guest, parse
 Event = dict[str, Any]
 # How far a time in the record may be off: the clocks' error, a poll, and a busy machine's delay.
 SLACK_S = 1.5
+# The longest that a move lingers at a point.
+HOLD_S = 6
 FINAL = ("completed", "stayed", "lost")
 ON_DESTINATION = ("BeforeCommit", "BeforeResume")
 
@@ -59,6 +61,8 @@ def read(directory: Path) -> tuple[list[Event], dict[str, list[Line]]]:
         own = [json.loads(it) for it in file.read_text().splitlines()]
         host = next((it["host"] for it in own if it["event"] == "boot"), "")
         events += [it | {"on": host} for it in own]
+        for log in file.parent.glob("agent.log"):
+            events += [{"event": "seed", "at": 0, "on": host}] * log.read_bytes().count(b"a copy starts from a seed")
         for console in file.parent.glob("consoles/*.console"):
             marks = [(it["size"], it["at"]) for it in own if it["event"] == "printed" and it["vm"] == console.stem]
             for line in parse(console.read_bytes()):
@@ -174,11 +178,14 @@ class Judge:
         tally: Counter[str] = Counter()
         holds = [it for it in self.all if it["event"] in ("held", "released", "boot")]
         for cut in self.cuts:
-            for move in (it for it in self.moves if cut.host in (it.source, it.destination) and it.start < cut.at < it.end):
+            for move in (it for it in self.moves if cut.host in (it.source, it.destination) and it.start < cut.at < it.end + HOLD_S):
                 peer = move.destination if cut.host == move.source else move.source
                 latest = [it for it in holds if it["on"] == peer and it.get("vm", move.vm) == move.vm and it["at"] < cut.at][-1]
                 held = {cut.host: cut.held.get(move.vm), peer: latest["point"] if latest["event"] == "held" else None}
                 points = [it for host, it in held.items() if it and (it in ON_DESTINATION) == (host == move.destination)]
+                # Only the source's clearing up comes after the outcome.
+                if cut.at > move.end and (points != ["BeforeConfirm"] or move.outcome != "completed"):
+                    continue
                 tally[f"{'source' if peer == move.destination else 'destination'}, {points[-1] if points else 'not held'}"] += 1
         return tally
 
@@ -208,6 +215,7 @@ class Judge:
             "controller_cuts": controllers.total() - len(controllers),
             "reboots": len(self.events("reboot")),
             "drains": len(self.drained()),
+            "copies_from_seeds": len(self.events("seed")),
             "cells_read_at_boots": sum(it.kind == "r" for it in lines),
             **{name: dict(sorted(tally.items())) for name, tally in tallies.items()},
         }
