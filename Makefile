@@ -111,6 +111,7 @@ doc-tests:
 test-package:
 	packaging/build target/debug/decant
 	$(SUDO) packaging/rpm/check
+	$(SUDO) packaging/debian/check
 
 # The last release, from git's history, for the test that upgrades from it.
 released:

@@ -121,6 +121,7 @@ impl Controller {
     /// Serves until the store fails. Dropping the future stops the controller, but no migration.
     pub async fn run(self) -> Result<Infallible, Error> {
         tracing::info!(address = %self.address(), "serving");
+        self.store.advertise(name_of(self.address()));
         let current_leader = CurrentLeader::new(None);
         let router =
             routes::router(current_leader.subscribe(), self.setup.clone(), self.store.clone());
@@ -130,6 +131,15 @@ impl Controller {
             never = self.setup.events.keep_telling(&self.setup.event_hook) => never,
             outcome = lead(&self.store, &self.setup, &current_leader) => outcome,
         }
+    }
+}
+
+/// What to call a listener. One on every address goes by the machine's name.
+fn name_of(listener: SocketAddr) -> String {
+    if listener.ip().is_unspecified() {
+        format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), listener.port())
+    } else {
+        listener.to_string()
     }
 }
 

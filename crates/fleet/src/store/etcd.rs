@@ -1,7 +1,7 @@
 //! The store for several controllers.
 //!
 //! Whoever creates the key `leader` leads, until the lease on that key runs out. The key holds the
-//! lease's id and a count of the leader's writes, and each write swaps it for the next. So a
+//! lease's id, a count of the leader's writes and its address, and each write swaps it for the next. So a
 //! deposed leader can write nothing, and a write that timed out cannot land after a later one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,7 +59,10 @@ impl Lease {
     }
 
     async fn campaign(gateway: &Arc<Gateway>) -> Result<Option<Self>, Error> {
-        if gateway.get(LEADER).await?.is_some() {
+        let found = gateway.get(LEADER).await;
+        let mark = found.as_ref().ok().and_then(Option::as_ref);
+        gateway.addresses.lock().leader = mark.and_then(|(_, mark)| address_in(mark));
+        if found?.is_some() {
             return Ok(None);
         }
         let (renewed, expiry) = watch::channel(expiry_from_now());
@@ -111,7 +114,7 @@ impl Lease {
     }
 
     pub fn mark(&self, writes: u64) -> String {
-        format!("{:x}/{writes}", self.id)
+        format!("{:x}/{writes}/{}", self.id, self.gateway.addresses.lock().own)
     }
 
     /// Repeats a call until it works, the lead is lost, or a lease's time has passed: it may be
@@ -130,6 +133,12 @@ impl Lease {
             }
         }
     }
+}
+
+/// The leader's address. A controller of 0.3.0 gives none.
+fn address_in(mark: &[u8]) -> Option<String> {
+    let address = str::from_utf8(mark).ok()?.splitn(3, '/').nth(2)?;
+    (!address.is_empty()).then(|| address.into())
 }
 
 /// Parts records into as few transactions as etcd takes.

@@ -70,6 +70,15 @@ pub(super) struct Gateway {
     login: Option<Login>,
     /// Locked while a new one is fetched, so that calls which fail together fetch only one.
     token: tokio::sync::Mutex<Option<HeaderValue>>,
+    pub addresses: parking_lot::Mutex<Addresses>,
+}
+
+/// Where operators reach controllers, as `HOST:PORT`.
+#[derive(Debug, Default)]
+pub(super) struct Addresses {
+    pub own: String,
+    /// As of this controller's latest try for the lead.
+    pub leader: Option<String>,
 }
 
 /// reqwest's own resolver panics if it cannot start a thread.
@@ -107,6 +116,7 @@ impl Gateway {
             current: AtomicUsize::new(0),
             login: Login::of(config)?,
             token: Default::default(),
+            addresses: Default::default(),
         })
     }
 

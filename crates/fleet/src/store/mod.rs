@@ -154,6 +154,21 @@ impl Store {
         Ok(Self(Backend::Etcd(Arc::new(Gateway::new(config, runtime)?))))
     }
 
+    /// Sets the address that other controllers name while this one leads. Call it before [`Self::lead`].
+    pub fn advertise(&self, address: String) {
+        if let Backend::Etcd(gateway) = &self.0 {
+            gateway.addresses.lock().own = address;
+        }
+    }
+
+    /// The address of another controller that leads, if one is known to. It asks etcd nothing.
+    pub fn other_leader(&self) -> Option<String> {
+        let Backend::Etcd(gateway) = &self.0 else { return None };
+        let addresses = gateway.addresses.lock();
+        // The lease of this controller's last term may not have run out yet.
+        addresses.leader.clone().filter(|leader| *leader != addresses.own)
+    }
+
     /// Waits for the lead, and takes it in a term above every earlier one that is known of.
     pub async fn lead(&self) -> Result<(Leadership, Intent), Error> {
         let (contents, backend) = match &self.0 {

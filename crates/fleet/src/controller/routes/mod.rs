@@ -11,11 +11,11 @@ mod status;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use axum::{Extension, Router};
 use decant_api::agent::FailedCheck;
 use decant_api::cleaning::{CleanHost, Cleaned};
 use decant_api::controller::{
@@ -80,6 +80,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) 
         .merge(rollout::router())
         .merge(status::router(setup.clone()))
         .with_state(current_leader)
+        .layer(Extension(store.clone()))
         .merge(
             revocation_routes(setup.identity.clone())
                 .layer(from_fn_with_state((store, setup.identity.clone()), share_revocations)),
@@ -123,8 +124,11 @@ impl FromRequestParts<CurrentLeader> for Leading {
             // A new leader may have learnt from the agents meanwhile that the caller is revoked.
             return Caller::from_request_parts(parts, current_leader).await.map(|_| Self(leader));
         }
-        let advice =
-            "this controller does not lead; ask the others too, and check that etcd has a quorum";
+        let advice = match parts.extensions.get().and_then(Store::other_leader) {
+            Some(leader) => format!("the leader is {leader}"),
+            None => "ask the others too, and check that etcd has a quorum".into(),
+        };
+        let advice = format!("this controller does not lead; {advice}");
         Err(ErrorResponse::new(ProblemKind::NotLeader, advice))
     }
 }

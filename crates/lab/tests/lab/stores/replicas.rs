@@ -13,6 +13,26 @@ fn client_of(testbed: &Testbed, controller: usize) -> ControllerClient {
 }
 
 #[test]
+fn a_follower_names_its_leader_and_then_the_next() {
+    sandboxed(|| {
+        let testbed = start(Store::Etcd, 5.0, "");
+        let await_named = |but: Option<usize>| {
+            eventually("a follower that names the leader", || {
+                let leader = testbed.leader().unwrap();
+                let follower = (0..3).find(|&index| index != leader && Some(index) != but).unwrap();
+                let answer = testbed.runtime.block_on(client_of(&testbed, follower).hosts());
+                let named = format!("the leader is {}", testbed.control.addresses()[leader]);
+                matches!(answer, Err(Error::Refused(refusal)) if refusal.message.ends_with(&named))
+            });
+        };
+        await_named(None);
+        let first = testbed.leader().unwrap();
+        freeze(&testbed.control.controllers[first]);
+        await_named(Some(first));
+    });
+}
+
+#[test]
 fn a_leader_that_was_frozen_commands_nothing() {
     sandboxed(|| {
         let testbed = start(Store::Etcd, 5.0, "");
