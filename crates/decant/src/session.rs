@@ -26,7 +26,7 @@ pub struct SessionArgs {
         value_parser = parse_controller
     )]
     controller: Vec<Controller>,
-    /// An operator's certificate directory, made by `decant certs`
+    /// An operator's or a viewer's certificate directory, made by `decant certs`
     #[arg(long, global = true, env = "DECANT_CERTS", value_name = "DIR")]
     certs: Option<PathBuf>,
     /// Do without TLS, for a controller that was told to

@@ -29,8 +29,8 @@ const SECRETS: [&str; 7] =
 const MAX_CHARS: usize = 1000;
 /// A host's larger body is not parsed for the log, since that could keep the server's threads busy.
 const MAX_HOSTS_BODY_BYTES: usize = 64 << 10;
-/// Only this many of a host's or a monitor's refused requests are recorded in a period, so that it can
-/// neither fill a disk nor push operators' commands out of the events.
+/// Only this many of a host's, monitor's or viewer's refused requests are recorded in a period, so
+/// that it can neither fill a disk nor push operators' commands out of the events.
 const MAX_REFUSALS: u32 = 20;
 /// Each request that is carried out is recorded, so a host gets no more than this many in a period.
 const MAX_CARRIED_OUT: u32 = 10_000;
@@ -88,14 +88,16 @@ struct Tally {
     refused: u32,
 }
 
-/// For each host or monitor, when its period began, and its tally since.
+/// For each host, monitor or viewer, when its period began, and its tally since.
 #[derive(Default)]
 struct Tallies(Mutex<HashMap<Principal, (Instant, Tally)>>);
 
 impl Tallies {
     /// Gives the tally after `change`. That of an operator or a controller stays empty.
     fn update(&self, caller: Option<&Principal>, change: impl FnOnce(&mut Tally)) -> Tally {
-        let Some(principal @ (Principal::Host(_) | Principal::Monitor(_))) = caller else {
+        let Some(principal @ (Principal::Host(_) | Principal::Monitor(_) | Principal::Viewer(_))) =
+            caller
+        else {
             return Tally::default();
         };
         let (mut all, fresh) = (self.0.lock(), (Instant::now(), Tally::default()));

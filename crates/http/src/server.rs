@@ -29,6 +29,8 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PENDING: usize = 256;
 /// Monitors' connections beyond this many stay pending.
 const MAX_MONITOR_CONNECTIONS: usize = 64;
+/// The same for viewers, who so cannot crowd monitors out.
+const MAX_VIEWER_CONNECTIONS: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// A revoked caller's connection lasts this much longer, to carry the answers that are on their way.
@@ -41,6 +43,7 @@ pub struct Server {
     router: Router,
     pending: Mutex<PendingHandshakes<oneshot::Sender<()>>>,
     monitors: Semaphore,
+    viewers: Semaphore,
 }
 
 impl Server {
@@ -48,7 +51,8 @@ impl Server {
     pub fn new(identity: Option<Identity>, router: Router) -> Arc<Self> {
         let (pending, monitors) =
             (PendingHandshakes::new(MAX_PENDING).into(), Semaphore::new(MAX_MONITOR_CONNECTIONS));
-        Arc::new(Self { identity, router, pending, monitors })
+        let viewers = Semaphore::new(MAX_VIEWER_CONNECTIONS);
+        Arc::new(Self { identity, router, pending, monitors, viewers })
     }
 
     /// Takes in a new connection, which is served for as long as the future is polled.
@@ -168,6 +172,10 @@ async fn serve_connection(
         Caller::Verified(Principal::Host(_)) => (false, None),
         Caller::Verified(Principal::Monitor(_)) => {
             let permit = server.monitors.try_acquire().ok();
+            (permit.is_some(), permit)
+        }
+        Caller::Verified(Principal::Viewer(_)) => {
+            let permit = server.viewers.try_acquire().ok();
             (permit.is_some(), permit)
         }
         Caller::Verified(_) | Caller::Anyone => (true, None),

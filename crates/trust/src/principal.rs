@@ -15,6 +15,10 @@ pub enum Principal {
     Host(String),
     /// A collector of metrics, which may ask for nothing else.
     Monitor(String),
+    /// A person who may look at the controller's page and lists, and change nothing.
+    ///
+    /// Its role is one that 0.3.0 does not know, so a daemon of that release closes its connection.
+    Viewer(String),
 }
 
 impl Principal {
@@ -34,7 +38,8 @@ impl Principal {
         let (Self::Operator(name)
         | Self::Controller(name)
         | Self::Host(name)
-        | Self::Monitor(name)) = self;
+        | Self::Monitor(name)
+        | Self::Viewer(name)) = self;
         name
     }
 
@@ -62,6 +67,7 @@ impl Principal {
             (name, "controller") => Some(Self::Controller(name.into())),
             (name, "host") => Some(Self::Host(name.into())),
             (name, "monitor") => Some(Self::Monitor(name.into())),
+            (name, "viewer") => Some(Self::Viewer(name.into())),
             _ => None,
         }
     }
@@ -73,6 +79,7 @@ impl Principal {
             Self::Controller(_) => "controller",
             Self::Host(_) => "host",
             Self::Monitor(_) => "monitor",
+            Self::Viewer(_) => "viewer",
         }
     }
 }

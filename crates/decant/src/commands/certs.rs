@@ -28,7 +28,7 @@ enum Command {
     /// Make an authority, and certificates for the controller, an operator and a monitor
     #[command(after_help = "Example:\n  decant certs init --dir ./certs --host a --host b")]
     Init(Issue),
-    /// Make certificates for more hosts or operators
+    /// Make certificates for more hosts, operators or viewers
     #[command(after_help = "Example:\n  decant certs issue --dir ./certs --host c --operator ann")]
     Issue(Issue),
     /// Replace every certificate; agents and controllers take up their new files as they run
@@ -85,6 +85,9 @@ struct Issue {
     /// A person or script to make DIR/operators/NAME for
     #[arg(long = "operator", value_name = "NAME")]
     operators: Vec<String>,
+    /// A person to make DIR/viewers/NAME for, who may see the page and the lists, and change nothing
+    #[arg(long = "viewer", value_name = "NAME")]
+    viewers: Vec<String>,
     #[command(flatten)]
     validity: Validity,
 }
@@ -125,6 +128,8 @@ impl Issue {
         let (hosts, operators) = (self.hosts.into_iter(), self.operators.into_iter());
         wanted.extend(hosts.map(|name| under("hosts", Principal::Host(name))));
         wanted.extend(operators.map(|name| under("operators", Principal::Operator(name))));
+        let viewers = self.viewers.into_iter();
+        wanted.extend(viewers.map(|name| under("viewers", Principal::Viewer(name))));
         wanted.iter().try_for_each(|(_, principal)| principal.check())?;
         wanted.retain(|(dir, _)| !has_certificate(dir));
         self.dir.issue(wanted, self.validity, output)

@@ -23,6 +23,21 @@ fn only_an_operators_certificate_gives_commands() {
 }
 
 #[test]
+fn a_viewers_certificate_lists_and_changes_nothing() {
+    let site = Site::start();
+    site.expect("host add a IP:1", 4, "was added");
+    site.expect("certs issue --dir certs --viewer vic", 0, "made certs/viewers/vic");
+    let as_viewer = |line: &str, code, words| {
+        site.expect(&format!("{line} --certs certs/viewers/vic"), code, words);
+    };
+    for line in ["host cordon a", "host drain a --dry-run", "vm destroy x", "vm console x"] {
+        as_viewer(line, 2, "the certificate of viewer `vic` does not allow");
+    }
+    as_viewer("host list --json", 0, r#""cordoned": false"#);
+    as_viewer("events", 0, "vic.viewer");
+}
+
+#[test]
 fn each_hosts_release_is_listed() {
     let mut site = Site::start();
     site.launch("agent");

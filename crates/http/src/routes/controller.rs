@@ -126,17 +126,17 @@ impl ControllerClient {
 }
 
 /// The server's own OpenAPI document.
-pub const OPENAPI: super::Route = super::Route::get("/openapi.json", super::limits::OPERATOR_READ);
+pub const OPENAPI: super::Route = super::Route::get("/openapi.json", super::limits::VIEW);
 
 routes! {
     ControllerClient,
     "decant controller",
-    "For operators' certificates. Only the leader answers; the others say `not-leader`.";
+    "For operators' certificates, and viewers' for most of what only reads. Only the leader answers; the others say `not-leader`.";
 
     /// List hosts
-    HOSTS = GET "/v2/hosts" as OPERATOR_READ, fn page_of_hosts(; asks HostQuery) pages Host;
+    HOSTS = GET "/v2/hosts" as VIEW, fn page_of_hosts(; asks HostQuery) pages Host;
     /// Show a host
-    HOST = GET "/v2/hosts/{name}" as OPERATOR_READ, fn host(name: &str) gives Host;
+    HOST = GET "/v2/hosts/{name}" as VIEW, fn host(name: &str) gives Host;
     /// Add or change a host
     /// If its agent is up, the host is `reachable` when this returns.
     ADD_HOST = PUT "/v2/hosts/{name}" as OPERATOR_COMMAND,
@@ -176,14 +176,14 @@ routes! {
     CHECK_MIGRATION_ADDRESS = GET "/v2/hosts/{name}/migration-address" as OPERATOR_READ,
         fn check_migration_address(name: &str) lists FailedCheck;
     /// Watch a host
-    WATCH_HOST = GET "/v2/hosts/{name}/watch" as OPERATOR_READ,
+    WATCH_HOST = GET "/v2/hosts/{name}/watch" as VIEW,
         fn watch_host(name: &str) streams Host;
     /// List what a host remembers
-    HOST_MIGRATIONS = GET "/v2/hosts/{name}/migrations" as OPERATOR_READ,
+    HOST_MIGRATIONS = GET "/v2/hosts/{name}/migrations" as VIEW,
         fn host_migrations(name: &str) lists Migration;
 
     /// List the copy that counts of each VM
-    VMS = GET "/v2/vms" as OPERATOR_READ, fn page_of_vms(; asks VmQuery) pages Vm;
+    VMS = GET "/v2/vms" as VIEW, fn page_of_vms(; asks VmQuery) pages Vm;
     /// Boot a VM
     START_VM = POST "/v2/vms" as OPERATOR_COMMAND, fn start_vm(; takes StartVm) gives Vm;
     /// Kill every copy of a VM
@@ -205,7 +205,7 @@ routes! {
     SET_VM_RULES = POST "/v2/vms/{name}/rules" as OPERATOR_COMMAND,
         fn set_vm_rules(name: &str; takes SetVmRules) gives VmRules;
     /// List the rules of every VM that has any
-    VM_RULES = GET "/v2/rules" as OPERATOR_READ, fn vm_rules() lists VmRules;
+    VM_RULES = GET "/v2/rules" as VIEW, fn vm_rules() lists VmRules;
     /// Replace all the rules of one VM, which need not be listed
     /// It takes an entry of the list of rules, as from another store.
     IMPORT_VM_RULES = POST "/v2/rules" as OPERATOR_COMMAND,
@@ -216,16 +216,16 @@ routes! {
 
     /// List migrations under way and lately ended
     /// The oldest comes first.
-    MIGRATIONS = GET "/v2/migrations" as OPERATOR_READ,
+    MIGRATIONS = GET "/v2/migrations" as VIEW,
         fn page_of_migrations(; asks MigrationQuery) pages Migration;
     /// Show a migration
-    MIGRATION = GET "/v2/migrations/{id}" as OPERATOR_READ,
+    MIGRATION = GET "/v2/migrations/{id}" as VIEW,
         fn migration(id: MigrationId) gives Migration;
     /// Watch a migration
-    WATCH_MIGRATION = GET "/v2/migrations/{id}/watch" as OPERATOR_READ,
+    WATCH_MIGRATION = GET "/v2/migrations/{id}/watch" as VIEW,
         fn watch_migration(id: MigrationId) streams Migration;
     /// List the points of its plot
-    SAMPLES = GET "/v2/migrations/{id}/samples" as OPERATOR_READ,
+    SAMPLES = GET "/v2/migrations/{id}/samples" as VIEW,
         fn samples(id: MigrationId) lists Sample;
     /// Cancel before the commit
     CANCEL = POST "/v2/migrations/{id}/cancel" as OPERATOR_COMMAND,
@@ -235,7 +235,7 @@ routes! {
         fn postcopy(id: MigrationId) gives Migration;
 
     /// Show the latest rollout
-    ROLLOUT = GET "/v2/rollout" as OPERATOR_READ, fn rollout() gives Rollout;
+    ROLLOUT = GET "/v2/rollout" as VIEW, fn rollout() gives Rollout;
     /// Start a rollout
     START_ROLLOUT = POST "/v2/rollout" as FLEET_COMMAND,
         fn start_rollout(; takes StartRollout) gives Rollout;
@@ -243,11 +243,11 @@ routes! {
     RETRY_ROLLOUT = POST "/v2/rollout/retry" as FLEET_COMMAND,
         fn retry_rollout(; takes RetryRollout) gives Rollout;
     /// List the rollouts that are kept, oldest first
-    ROLLOUTS = GET "/v2/rollouts" as OPERATOR_READ, fn rollouts() gives Vec<RolloutSummary>;
+    ROLLOUTS = GET "/v2/rollouts" as VIEW, fn rollouts() gives Vec<RolloutSummary>;
     /// Show one of them
-    ONE_ROLLOUT = GET "/v2/rollouts/{id}" as OPERATOR_READ, fn one_rollout(id: u64) gives Rollout;
+    ONE_ROLLOUT = GET "/v2/rollouts/{id}" as VIEW, fn one_rollout(id: u64) gives Rollout;
     /// Watch the latest rollout
-    WATCH_ROLLOUT = GET "/v2/rollout/watch" as OPERATOR_READ, fn watch_rollout() streams Rollout;
+    WATCH_ROLLOUT = GET "/v2/rollout/watch" as VIEW, fn watch_rollout() streams Rollout;
     /// Forecast a rollout
     DRY_RUN = POST "/v2/rollout/dry-run" as FLEET_COMMAND,
         fn dry_run(; takes DryRun) gives Forecast;
@@ -266,7 +266,7 @@ routes! {
         fn patch_done(host: &str) gives_nothing;
 
     /// Show the latest preparation, and its seeds
-    PREPARATION = GET "/v2/preparation" as OPERATOR_READ, fn preparation() gives Preparation;
+    PREPARATION = GET "/v2/preparation" as VIEW, fn preparation() gives Preparation;
     /// Start to copy local disks ahead of a drain or a rollout
     PREPARE = POST "/v2/preparation" as FLEET_COMMAND,
         fn prepare(; takes StartPreparation) gives Preparation;
@@ -275,7 +275,7 @@ routes! {
         fn cancel_preparation() gives Preparation;
 
     /// Show the latest rebalance
-    REBALANCE = GET "/v2/rebalance" as OPERATOR_READ, fn rebalance() gives Rebalance;
+    REBALANCE = GET "/v2/rebalance" as VIEW, fn rebalance() gives Rebalance;
     /// Start to send VMs back to where they were, or to spread them evenly
     START_REBALANCE = POST "/v2/rebalance" as FLEET_COMMAND,
         fn start_rebalance(; takes StartRebalance) gives Rebalance;
@@ -287,23 +287,23 @@ routes! {
         fn abort_rebalance() gives Rebalance;
 
     /// Report on the latest rollout, or on another period
-    REPORT = GET "/v2/report" as OPERATOR_READ, fn report(; asks ReportQuery) gives NightReport;
+    REPORT = GET "/v2/report" as VIEW, fn report(; asks ReportQuery) gives NightReport;
     /// List a report's moves, in the order of their ends
-    PAST_MOVES = GET "/v2/report/moves" as OPERATOR_READ,
+    PAST_MOVES = GET "/v2/report/moves" as VIEW,
         fn page_of_past_moves(; asks PastMoveQuery) pages PastMove;
     /// Export a report's hosts
-    HOSTS_CSV = GET "/v2/report/hosts.csv" as OPERATOR_READ,
+    HOSTS_CSV = GET "/v2/report/hosts.csv" as VIEW,
         fn hosts_csv(; asks ReportQuery) gives_csv;
     /// Export a report's moves
-    MOVES_CSV = GET "/v2/report/moves.csv" as OPERATOR_READ,
+    MOVES_CSV = GET "/v2/report/moves.csv" as VIEW,
         fn moves_csv(; asks ReportQuery) gives_csv;
 
     /// Show the fleet at a glance
-    OVERVIEW = GET "/v2/overview" as OPERATOR_READ, fn overview() gives Overview;
+    OVERVIEW = GET "/v2/overview" as VIEW, fn overview() gives Overview;
     /// List the latest events
-    EVENTS = GET "/v2/events" as OPERATOR_READ, fn events() lists Event;
+    EVENTS = GET "/v2/events" as VIEW, fn events() lists Event;
     /// Watch events, from the oldest that is kept
-    WATCH_EVENTS = GET "/v2/events/watch" as OPERATOR_READ,
+    WATCH_EVENTS = GET "/v2/events/watch" as VIEW,
         fn watch_events(; asks Resume) streams Event;
 
     /// Show the revocation list in force

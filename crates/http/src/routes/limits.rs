@@ -11,7 +11,7 @@ use hyper::Method;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::Role::{Controller, Host, Monitor, Operator};
+use self::Role::{Controller, Host, Monitor, Operator, Viewer};
 use super::Route;
 use crate::handler::invalid;
 use crate::{Caller, ErrorResponse};
@@ -31,6 +31,7 @@ enum Role {
     Controller,
     Host,
     Monitor,
+    Viewer,
 }
 
 impl Role {
@@ -40,6 +41,7 @@ impl Role {
             Principal::Controller(_) => Controller,
             Principal::Host(_) => Host,
             Principal::Monitor(_) => Monitor,
+            Principal::Viewer(_) => Viewer,
         }
     }
 }
@@ -59,6 +61,8 @@ const fn limits(roles: &'static [Role], max_body_bytes: usize, max_in_flight: us
 pub(super) const SCRAPE: Limits = limits(&[Operator, Controller, Monitor], KIB, 64);
 pub(super) const READ: Limits = limits(&[Operator, Controller], KIB, 1024);
 pub(super) const REVOKE: Limits = limits(&[Operator, Controller], 2 * MIB, 64);
+/// For what the controller answers from its own memory, with no work for any host.
+pub(super) const VIEW: Limits = limits(&[Operator, Viewer], KIB, 4096);
 pub(super) const OPERATOR_READ: Limits = limits(&[Operator], KIB, 4096);
 /// A VM's settings may have 64 KiB.
 pub(super) const OPERATOR_COMMAND: Limits = limits(&[Operator], 128 * KIB, 4096);
@@ -163,9 +167,15 @@ mod tests {
         agent::all().into_iter().chain(controller::all())
     }
 
-    fn callers() -> [Principal; 4] {
-        [Principal::Operator, Principal::Controller, Principal::Host, Principal::Monitor]
-            .map(|role| role("a".into()))
+    fn callers() -> [Principal; 5] {
+        [
+            Principal::Operator,
+            Principal::Controller,
+            Principal::Host,
+            Principal::Monitor,
+            Principal::Viewer,
+        ]
+        .map(|role| role("a".into()))
     }
 
     fn allowed_by(route: &Route) -> Principal {
@@ -195,6 +205,20 @@ mod tests {
             let refusal = |it| (!route.limits.roles.contains(&Role::of(&it))).then_some(403);
             assert_eq!(answers, callers().map(refusal), "{route:?}");
             assert!(answers.contains(&None) && answers.contains(&Some(403)), "{route:?}");
+        }
+    }
+
+    #[test]
+    fn a_viewer_gets_no_command_no_console_and_nothing_of_an_agent() {
+        use controller::{CHECK_MIGRATION_ADDRESS, CONSOLE, DRAIN_PLAN};
+        let commands = controller::all().into_iter().filter(|route| route.method != Method::GET);
+        for route in
+            commands.chain([CONSOLE, DRAIN_PLAN, CHECK_MIGRATION_ADDRESS]).chain(agent::all())
+        {
+            let (router, viewer) =
+                (serving(&route, vec![route.clone()]), Principal::Viewer("a".into()));
+            let answer = status(&router, &route, viewer, Body::empty()).now_or_never();
+            assert_eq!(answer, Some(403), "{route:?}");
         }
     }
 

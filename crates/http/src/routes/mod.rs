@@ -97,7 +97,7 @@ impl Route {
 
     /// A file of the controller's web page.
     pub const fn of_page(path: &'static str) -> Self {
-        Self::get(path, limits::OPERATOR_READ)
+        Self::get(path, limits::VIEW)
     }
 }
 

@@ -27,6 +27,7 @@ impl Trust {
             Principal::Operator(_) => "operator".into(),
             Principal::Controller(_) => "controller".into(),
             Principal::Monitor(_) => "monitor".into(),
+            Principal::Viewer(_) => "viewer".into(),
             Principal::Host(name) => format!("hosts/{name}"),
         });
         if !directory.exists() {
