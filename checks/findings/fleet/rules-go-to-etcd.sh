@@ -23,4 +23,9 @@ must decant host confirm
 decant store export | diff "$W/old.json" - || bug "the new store differs"
 show decant host drain a
 [ "$? $(runs_on licence) $(runs_on db1)" = "3 a a" ] || bug "the rules do not bind"
+# And back, to a new file.
+decant store export >"$W/back.json" || bug "etcd cannot be exported"
+stop c1; STORE="store = \"$W/new-store\""; controller c1
+must decant store import "$W/back.json"
+diff <(jq 'del(.hosts[].cordoned)' "$W/back.json") <(decant store export | jq 'del(.hosts[].cordoned)') || bug "the way back differs"
 fine "the rules are carried, and bind"

@@ -1,13 +1,16 @@
 //! `decant store`: carries what operators have said from one store to another.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use decant_api::controller::{AddHost, Host};
+use decant_api::rollout::State;
 use decant_api::rules::{LabelHost, Labels, VmRules};
-use decant_fleet::state::HostIntent;
+use decant_fleet::state::{Fleet, HostIntent, Intent};
 use decant_fleet::store::Store;
-use serde::{Deserialize, Serialize};
+use rand::{SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
 use crate::Error;
 use crate::session::{Session, SessionArgs};
@@ -26,11 +29,18 @@ Examples:
         #[arg(long, value_name = "FILE")]
         from: Option<PathBuf>,
     },
-    /// Add an export's hosts and rules. It removes none, lifts no cordon, and is safe to repeat
-    #[command(after_help = "Example:\n  decant store import fleet.json")]
+    /// Fill an empty store with an export's hosts and rules. It lifts no cordon, and is safe to repeat
+    #[command(after_help = "\
+Nothing is changed if the file has a fault, a rollout is under way, or the store holds other hosts or rules.
+
+Example:
+  decant store import fleet.json")]
     Import {
         /// What `decant store export` printed
         file: PathBuf,
+        /// Import beside other hosts and rules; where both name a host or a VM, the file wins
+        #[arg(long)]
+        merge: bool,
     },
 }
 
@@ -38,6 +48,7 @@ Examples:
 #[serde(deny_unknown_fields)]
 struct Export {
     hosts: Vec<ExportedHost>,
+    #[serde(deserialize_with = "strict_rules")]
     rules: Vec<VmRules>,
 }
 
@@ -55,7 +66,9 @@ struct ExportedHost {
 impl Command {
     pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
         let export = match self {
-            Self::Import { file } => return Export::parse(&file)?.import(&session.open()?).await,
+            Self::Import { file, merge } => {
+                return Export::parse(&file)?.import(&session.open()?, merge).await;
+            }
             Self::Export { from: Some(file) } => Export::of_store(&file)?,
             Self::Export { from: None } => Export::of_controller(&session.open()?).await?,
         };
@@ -86,30 +99,113 @@ impl Export {
 
     fn parse(file: &Path) -> Result<Self, Error> {
         let json = std::fs::read(file).map_err(|error| unreadable(file, error))?;
-        serde_json::from_slice(&json).map_err(|error| {
+        Self::checked(&json).map_err(|error| {
             unreadable(file, format!("{error}; give what `decant store export` printed"))
         })
     }
 
+    /// Tries the whole import on an empty fleet, so that the controller refuses no part of it half way.
+    fn checked(json: &[u8]) -> Result<Self, String> {
+        let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+        let this: Self = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+        let mut fleet = Fleet::new(Intent::default(), StdRng::seed_from_u64(0));
+        for rules in &this.rules {
+            let imported = fleet.import_vm_rules(rules.clone());
+            imported.map_err(|error| format!("the rules of `{}`: {error}", rules.vm))?;
+        }
+        for host @ ExportedHost { name, .. } in &this.hosts {
+            if fleet.host(name).is_ok() {
+                return Err(format!("host `{name}` is there twice"));
+            }
+            (fleet.add_host(name, host.addition()))
+                .and_then(|()| fleet.label_host(name, host.labelling()))
+                .map_err(|error| format!("host `{name}`: {error}"))?;
+        }
+        match fleet.vm_rules().len() == this.rules.iter().filter(|rules| !rules.is_empty()).count()
+        {
+            true => Ok(this),
+            false => Err("a VM's rules are there twice".into()),
+        }
+    }
+
+    /// What a store holds that no import of this, whole or cut short, would have put there.
+    fn lacks(&self, store: &Self) -> Vec<String> {
+        let ours = BTreeMap::from_iter(self.hosts.iter().map(|host| (&host.name, host)));
+        let mut our_rules = BTreeMap::<_, Vec<_>>::new();
+        self.rules.iter().for_each(|rules| our_rules.entry(&rules.vm).or_default().push(rules));
+        let hosts = (store.hosts.iter())
+            .filter(|host| !ours.get(&host.name).is_some_and(|ours| ours.includes(host)))
+            .map(|host| format!("host `{}`", host.name));
+        let rules = (store.rules.iter())
+            .filter(|rules| !our_rules.get(&rules.vm).is_some_and(|ours| ours.contains(rules)))
+            .map(|rules| format!("the rules of `{}`", rules.vm));
+        hosts.chain(rules).collect()
+    }
+
     /// The rules go first, so that no VM is listed without them.
-    async fn import(self, Session { controller, output }: &Session) -> Result<(), Error> {
-        let counts = format!("hosts: {}; VMs with rules: {}", self.hosts.len(), self.rules.len());
+    async fn import(self, session: &Session, may_merge: bool) -> Result<(), Error> {
+        let Session { controller, output } = session;
+        let rollout = controller.overview().await?.rollout;
+        if rollout.is_some_and(|rollout| !matches!(rollout.state, State::Aborted | State::Finished))
+        {
+            return Err(Error::Blocked(
+                "a rollout is using this store, so nothing was imported; let it end, or say `decant rollout abort`".into(),
+            ));
+        }
+        let others = self.lacks(&Self::of_controller(session).await?);
+        if let (Some(first), false) = (others.first(), may_merge) {
+            return Err(Error::Blocked(format!(
+                "this store is not empty, so nothing was imported. Hosts and rules that the file lacks, \
+                 or has otherwise: {}, such as {first}. Check --controller, or add --merge",
+                others.len()
+            )));
+        }
         for rules in &self.rules {
             controller.import_vm_rules(rules).await?;
         }
-        for ExportedHost { name, address, migration_address, rack, labels, cordoned } in self.hosts
-        {
-            let migration_address = migration_address.map(|address| address.to_string());
-            controller.add_host(&name, &AddHost { address, rack, migration_address }).await?;
-            if cordoned {
-                controller.cordon(&name).await?;
+        for host in &self.hosts {
+            controller.add_host(&host.name, &host.addition()).await?;
+            if host.cordoned {
+                controller.cordon(&host.name).await?;
             }
-            let labels = labels.into_iter().map(|(key, value)| (key, Some(value))).collect();
-            controller.label_host(&name, &LabelHost { labels }).await?;
+            controller.label_host(&host.name, &host.labelling()).await?;
         }
+        let counts = format!("hosts: {}; VMs with rules: {}", self.hosts.len(), self.rules.len());
         output.done(format!("imported {counts}. If no host is missing, say `decant host confirm`"));
         Ok(())
     }
+}
+
+impl ExportedHost {
+    fn addition(&self) -> AddHost {
+        let migration_address = self.migration_address.map(|address| address.to_string());
+        AddHost { address: self.address, rack: self.rack.clone(), migration_address }
+    }
+
+    fn labelling(&self) -> LabelHost {
+        let labels = self.labels.clone().into_iter();
+        LabelHost { labels: labels.map(|(key, value)| (key, Some(value))).collect() }
+    }
+
+    /// Cordons do not count: a controller with a new store cordons empty hosts by itself.
+    fn includes(&self, other: &Self) -> bool {
+        self.address == other.address
+            && (other.migration_address.is_none()
+                || self.migration_address == other.migration_address)
+            && (other.rack.is_none() || self.rack == other.rack)
+            && other.labels.iter().all(|(key, value)| self.labels.get(key) == Some(value))
+    }
+}
+
+/// The API's type ignores a key that it does not know, and so would drop a rule whose key is damaged.
+fn strict_rules<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<VmRules>, D::Error> {
+    let known = serde_json::to_value(VmRules::default()).expect("it is plain data");
+    let parse =
+        |fields: serde_json::Map<_, _>| match fields.keys().find(|key| known.get(key).is_none()) {
+            Some(key) => Err(D::Error::custom(format!("unknown field `{key}` in a VM's rules"))),
+            None => serde_json::from_value(fields.into()).map_err(D::Error::custom),
+        };
+    Vec::deserialize(json)?.into_iter().map(parse).collect()
 }
 
 fn unreadable(file: &Path, cause: impl ToString) -> Error {

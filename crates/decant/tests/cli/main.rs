@@ -6,6 +6,7 @@ mod mistakes;
 mod revocation;
 mod site;
 mod steps;
+mod store;
 mod units;
 mod vm_check;
 mod waiting;
