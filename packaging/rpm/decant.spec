@@ -42,6 +42,7 @@ fi
 # Guests run on without the agent, so their memory stays mounted.
 [ ! -d /run/systemd/system ] || systemctl disable --now decant-agent.service decant-proxy.service decant-controller.service decant-etcd.service decant-trial.service
 ! systemctl --quiet is-active decant-keep-kernel.service 2>/dev/null || systemctl stop decant-keep-kernel.service
+[ ! -d /run/systemd/system ] || systemctl stop decant-hold-reboot.service
 rm -f /run/libvirt/decant-drained /etc/decant/kernel-trial /etc/systemd/system.conf.d/00-decant-trial.conf
 
 %files

@@ -43,6 +43,7 @@ use crate::host::HostState;
 use crate::inventory::{CopyState, Entry, Inventory, RequestError};
 use crate::metrics::Totals;
 use crate::moving::{Moving, from_engine, internal};
+use crate::reboot_hold::{self, RebootHold};
 use crate::sampler::Sampler;
 use crate::steps::Steps;
 use crate::strangers::{self, Doubt, Strangers};
@@ -80,6 +81,7 @@ pub struct Agent {
     is_stopping: AtomicBool,
     memory_stats: Mutex<BTreeMap<String, MemoryStats>>,
     pub start_lock: StartLock,
+    reboot_hold: RebootHold,
     shut_down: ShutDown,
     steps: Option<Steps>,
     pub totals: Mutex<Totals>,
@@ -108,6 +110,7 @@ impl Agent {
             facts: facts.unwrap_or_default().into(),
             strangers: Strangers::new(&config),
             is_stopping: false.into(),
+            reboot_hold: RebootHold::new(std::env::var(reboot_hold::UNIT_VARIABLE).ok()),
             shut_down: config.vmm.libvirt.as_ref().map(|_| ShutDown::recover()).unwrap_or_default(),
             start_lock: config
                 .vmm
@@ -213,6 +216,8 @@ impl Agent {
         let doubt = self.strangers.doubt(is_listed, Instant::now());
         // A host that may have unlisted guests must not be taken for empty, by any release.
         watermark.busy += usize::from(!host.knows_domains() || doubt.is_some());
+        watermark.busy +=
+            usize::from(host.has_guests() == Some(false) && self.reboot_hold.may_hold());
         let engine_refusals = self.engines.lock().refusals();
         let mut facts = self.facts.lock().clone();
         if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {

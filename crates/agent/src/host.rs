@@ -303,6 +303,12 @@ impl HostState {
         Some(Guest { vmm: runtime.vmm.clone()?, ram: runtime.vm_dir.ram.clone() })
     }
 
+    /// Whether a reboot would end a VM. `None` while libvirt may have one that is not listed.
+    pub fn has_guests(&self) -> Option<bool> {
+        let has_guests = self.inventory.entries.values().any(|entry| !entry.has_failed());
+        (has_guests || self.knows_domains()).then_some(has_guests)
+    }
+
     /// The name and memory of each guest that has all its pages here, and that the engine may read.
     pub fn running_guests(&self) -> Vec<(String, Memory)> {
         let memory = |name: &String, entry: &Entry| match (&entry.state, entry.kind) {

@@ -25,6 +25,7 @@ mod owner;
 mod peers;
 mod processes;
 mod proxy_socket;
+mod reboot_hold;
 mod recovery;
 mod routes;
 mod sampler;
@@ -202,6 +203,7 @@ pub async fn run(
         Agent::keep_looking,
         Agent::keep_settling,
         Agent::keep_following_steps,
+        Agent::keep_holding_reboots,
     ] {
         let (agent, runtime) = (Arc::downgrade(&agent), tokio::runtime::Handle::current());
         BACKGROUND.run("agent", move || {

@@ -7,6 +7,7 @@ use decant_api::steps::StepOrder;
 use decant_api::{Problem, ProblemKind, VmState};
 
 use super::Agent;
+use crate::reboot_hold;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -27,6 +28,22 @@ impl Agent {
             }
             drop(agent);
             std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Holds plain reboots while the host has guests, for as long as the agent exists.
+    pub fn keep_holding_reboots(this: &Weak<Self>) {
+        let mut was_held = None;
+        while let Some(agent) = this.upgrade() {
+            let Some(unit) = &agent.reboot_hold.unit else { return };
+            let has_guests = || agent.host.lock().has_guests();
+            let switch = |verb: &str| reboot_hold::systemctl(verb, unit);
+            let is_held = agent.reboot_hold.follow(was_held, has_guests, switch);
+            if std::mem::replace(&mut was_held, is_held) != is_held {
+                agent.changes.send_replace(());
+            }
+            drop(agent);
+            std::thread::sleep(reboot_hold::POLL_INTERVAL);
         }
     }
 
