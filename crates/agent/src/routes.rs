@@ -20,7 +20,7 @@ use decant_api::{Console, Migration, MigrationId, Problem, Vm, VmSpec};
 use decant_http::routes::{METRICS, agent as route};
 use decant_http::{
     Caller, CallerAddress, CallerConnection, ErrorResponse, Json, Path, Query, Reply, RouterExt,
-    Scrape, audited, certificate_expiry, lines, probe_port, revocation_routes,
+    Scrape, audited, certificate_expiry, lines, probe_port, renewal_routes, revocation_routes,
 };
 use decant_trust::{Identity, Principal};
 
@@ -30,7 +30,8 @@ use crate::metrics;
 
 pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>) -> Router {
     let gate = agent.gate.clone();
-    let revocations = revocation_routes(identity.clone());
+    let of_certificates =
+        revocation_routes(identity.clone()).merge(renewal_routes(identity.clone()));
     let routes = Router::new()
         .on(route::REPORT, report)
         .on(route::WATCH, watch)
@@ -79,7 +80,7 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::OPENAPI, async || Json(route::openapi()))
         .on(METRICS, move |agent| scrape(agent, identity.clone()))
         .with_state(agent);
-    audited(gate.guard(routes).merge(revocations), route::all(), drop)
+    audited(gate.guard(routes).merge(of_certificates), route::all(), drop)
 }
 
 type Audit = axum::Extension<Arc<decant_http::AuditEntry>>;

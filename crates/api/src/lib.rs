@@ -17,6 +17,7 @@ mod problem;
 pub mod proxy;
 mod rack;
 pub mod rebalance;
+pub mod renewal;
 pub mod report;
 mod revocation;
 pub mod rollout;

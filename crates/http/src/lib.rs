@@ -13,6 +13,7 @@ mod fencing;
 mod handler;
 mod machine;
 mod metrics;
+mod renewal;
 mod reports;
 mod revocations;
 pub mod routes;
@@ -32,6 +33,7 @@ pub use handler::{
 };
 pub use machine::probe_machine;
 pub use metrics::Scrape;
+pub use renewal::renewal_routes;
 pub use reports::{deltas, reports};
 pub use revocations::{revocation_list, revocation_routes};
 pub use routes::{RouterExt, agent::AgentClient, controller::ControllerClient};

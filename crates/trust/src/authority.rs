@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
@@ -12,9 +12,9 @@ use rcgen::{ExtendedKeyUsagePurpose as Purpose, KeyUsagePurpose};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use time::{Duration, OffsetDateTime};
 
-use crate::credentials::{self, Credentials};
+use crate::credentials;
 use crate::crl::{Serial, serial, to_pem};
-use crate::{CA, CERT, CRL, Crl, Error, KEY, Principal, write_durably};
+use crate::{CA, CERT, CRL, Crl, Error, KEY, PUBLIC, Principal, SECRET, write_durably};
 
 const CA_KEY: &str = "ca-key.pem";
 /// The file of every certificate ever issued. A renewal leaves the old one valid, so revocation
@@ -25,8 +25,6 @@ const AUTHORITY_LIFE: Duration = Duration::days(3650);
 const CERTIFICATE_LIFE: Duration = Duration::days(730);
 /// A certificate is valid from this long ago, for hosts whose clocks are behind.
 const BACKDATING: Duration = Duration::days(1);
-const PUBLIC: u32 = 0o644;
-const SECRET: u32 = 0o600;
 
 /// Signs certificates. Whoever can read its directory can speak as anyone.
 pub struct Authority {
@@ -75,8 +73,9 @@ impl Authority {
         let own = CertificateDer::from_pem_slice(this.trusted.as_bytes())
             .map_err(|cause| Error::unusable(&dir.join(CA), cause))?;
         for &holder in holders {
-            let alone = Credentials::trusting(vec![own.clone()], holder, &Default::default())?;
-            alone.verify(&alone.certificate).or(Err(Error::NotRenewed(holder.into())))?;
+            if !credentials::is_signed_by(&own, &credentials::read(&holder.join(CERT))?) {
+                return Err(Error::NotRenewed(holder.into()));
+            }
         }
         write(dir, CA, &this.trusted, PUBLIC).map(|()| this)
     }
@@ -143,7 +142,8 @@ impl Authority {
         Ok(issued.iter().filter_map(serial).collect())
     }
 
-    fn crl(&self) -> Result<Option<Crl>, Error> {
+    /// The revocation list, if a certificate has been revoked.
+    pub fn crl(&self) -> Result<Option<Crl>, Error> {
         Crl::read(&self.dir.join(CRL))
     }
 
@@ -165,7 +165,7 @@ impl Authority {
             key_identifier_method: KeyIdMethod::Sha256,
         };
         let crl = Crl::parse(&params.signed_by(&self.issuer)?.pem()?)?;
-        write_durably(&self.dir, CRL, crl.pem()).map(|()| crl)
+        write_durably(&self.dir, CRL, crl.pem(), PUBLIC).map(|()| crl)
     }
 
     /// Makes new certificates valid for this long instead of two years, but for ten at most.
@@ -175,17 +175,8 @@ impl Authority {
 
     /// Makes a directory that [`Identity::load`](crate::Identity::load) accepts, with a fresh key.
     pub fn issue(&self, principal: &Principal, dir: impl AsRef<Path>) -> Result<(), Error> {
-        let name = principal.dns_name()?;
-        let mut params = params(name.as_ref(), self.life);
-        // The second name is for Prometheus, which expects one name of all of a job's targets.
-        for name in [name.as_ref(), &format!("{}.decant", principal.role())] {
-            params.subject_alt_names.push(rcgen::SanType::DnsName(name.try_into()?));
-        }
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];
-        params.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        let certificate = params.signed_by(&key, &self.issuer)?;
+        let certificate = self.params_for(principal)?.signed_by(&key, &self.issuer)?;
 
         // The first release recorded nothing, so record the certificate that is being replaced.
         if dir.as_ref().join(CERT).exists() {
@@ -195,6 +186,56 @@ impl Authority {
         write(dir.as_ref(), KEY, &key.serialize_pem(), SECRET)?;
         write(dir.as_ref(), CERT, &certificate.pem(), PUBLIC)?;
         self.record(dir.as_ref()).map(drop)
+    }
+
+    /// Certifies a key from [`Identity::begin_renewal`](crate::Identity::begin_renewal), and gives
+    /// the certificate in PEM. It is recorded first, so that a revocation finds it wherever it gets to.
+    pub fn certify(&self, principal: &Principal, public_key: &[u8]) -> Result<String, Error> {
+        let mut params = self.params_for(principal)?;
+        // By default the serial is a hash of the key, so a daemon could choose another's.
+        params.serial_number = Some(credentials::random_serial().into());
+        let certificate = params.signed_by(&PublicKey(public_key), &self.issuer)?;
+        self.record_certificate(certificate.der()).map(|_| certificate.pem())
+    }
+
+    /// Has a holder's directory show the certificate that its daemon has taken, and keep no key.
+    pub fn note_renewal(&self, dir: &Path, certificate: &str) -> Result<(), Error> {
+        if dir.join(CERT).exists() {
+            self.record(dir)?;
+        }
+        self.write_trust_files(dir)?;
+        // The key goes first: with the new certificate, it would make a pair that no daemon can load.
+        let path = dir.join(KEY);
+        match fs::remove_file(&path) {
+            Err(cause) if cause.kind() != ErrorKind::NotFound => Err(Error::Write { path, cause }),
+            _ => write(dir, CERT, certificate, PUBLIC),
+        }
+    }
+
+    fn params_for(&self, principal: &Principal) -> Result<CertificateParams, Error> {
+        let name = principal.dns_name()?;
+        let mut params = params(name.as_ref(), self.life);
+        // The second name is for Prometheus, which expects one name of all of a job's targets.
+        for name in [name.as_ref(), &format!("{}.decant", principal.role())] {
+            params.subject_alt_names.push(rcgen::SanType::DnsName(name.try_into()?));
+        }
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![Purpose::ClientAuth, Purpose::ServerAuth];
+        params.use_authority_key_identifier_extension = true;
+        Ok(params)
+    }
+}
+
+/// The public half of a [`new_key`].
+struct PublicKey<'a>(&'a [u8]);
+
+impl rcgen::PublicKeyData for PublicKey<'_> {
+    fn der_bytes(&self) -> &[u8] {
+        self.0
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &rcgen::PKCS_ECDSA_P256_SHA256
     }
 }
 
@@ -209,7 +250,7 @@ fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
 
 /// P-256 is as strong as the cipher. With P-384, rcgen's default, signatures would take half the CPU time
 /// of a move's 18 handshakes.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
+pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 

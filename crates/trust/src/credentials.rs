@@ -9,11 +9,12 @@ use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem, pem::PemObject};
 use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use rustls::{client::Resumption, version::TLS13};
 
 use crate::revocations::{Revocations, Unrevoked};
-use crate::{CA, CERT, CertError, Error, KEY, Principal};
+use crate::{CA, CERT, CertError, Error, KEY, NEXT_KEY, Principal};
 
 /// The last second that a certificate can name, in the year 9999.
 const END_OF_TIME: Duration = Duration::from_secs(253_402_300_799);
@@ -35,18 +36,10 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn load(dir: &Path, revocations: &Arc<Revocations>) -> Result<Self, Error> {
-        Self::trusting(certificates(&dir.join(CA))?, dir, revocations)
-    }
-
-    /// Loads a directory as if its `ca.pem` held `authorities`.
-    pub fn trusting(
-        authorities: Vec<CertificateDer<'static>>,
-        dir: &Path,
-        revocations: &Arc<Revocations>,
-    ) -> Result<Self, Error> {
+        let authorities = certificates(&dir.join(CA))?;
         let certificate = read(&dir.join(CERT))?;
-        let principal = Principal::of(&certificate)?;
-        Self::new(principal, authorities, certificate, read(&dir.join(KEY))?, revocations)
+        let key = key_for(&certificate, dir)?;
+        Self::new(Principal::of(&certificate)?, authorities, certificate, key, revocations)
             .map_err(|cause| Error::unusable(dir, cause))
     }
 
@@ -124,6 +117,44 @@ impl Credentials {
             _ => Ok(UNIX_EPOCH + END_OF_TIME),
         }
     }
+}
+
+/// The key for a certificate: `key.pem`, unless a renewal has stopped after its commit.
+fn key_for(
+    certificate: &CertificateDer<'static>,
+    dir: &Path,
+) -> Result<PrivateKeyDer<'static>, Error> {
+    next_key_for(certificate, dir).map_or_else(|| read(&dir.join(KEY)), Ok)
+}
+
+/// The key of a renewal, if that certificate is for it.
+pub fn next_key_for(
+    certificate: &CertificateDer<'static>,
+    dir: &Path,
+) -> Option<PrivateKeyDer<'static>> {
+    read(&dir.join(NEXT_KEY)).ok().filter(|key| fits(certificate, key))
+}
+
+/// Whether `key` is the private half of a certificate's.
+fn fits(certificate: &CertificateDer<'static>, key: &PrivateKeyDer<'static>) -> bool {
+    CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider()).is_ok()
+}
+
+/// Whether a certificate is that authority's, and valid now.
+pub fn is_signed_by(authority: &CertificateDer<'static>, certificate: &CertificateDer<'_>) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates([authority.clone()]);
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider().into());
+    verifier.build().is_ok_and(|verifier| {
+        verifier.verify_client_cert(certificate, &[], UnixTime::now()).is_ok()
+    })
+}
+
+/// A positive number with no leading zero, as DER wants it.
+pub fn random_serial() -> Vec<u8> {
+    let mut serial = vec![1; 20];
+    provider().secure_random.fill(&mut serial[1..]).expect("the kernel gives random bytes");
+    serial
 }
 
 /// Every page of a guest passes through the cipher, so the cheapest comes first.

@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{ClientConfig, ServerConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::credentials::Credentials;
+use crate::credentials::{Credentials, next_key_for};
 use crate::revocations::{OpenConnection, Revocations};
 use crate::{
-    CA, CERT, CRL, CertError, Crl, CrlError, Error, KEY, Principal, SAVED_CRL, write_durably,
+    CA, CERT, CRL, CertError, Crl, CrlError, Error, KEY, PUBLIC, Principal, SAVED_CRL, renewal,
+    write_durably,
 };
 
 /// A certificate with its key, and the authorities that peers must come from. Cheap to clone.
@@ -30,6 +31,8 @@ struct Directory {
     principal: Principal,
     revocations: Arc<Revocations>,
     latest: Mutex<Latest>,
+    /// Held for each step of a renewal, which waits for the disk.
+    renewing: Mutex<()>,
 }
 
 #[derive(Debug)]
@@ -54,7 +57,9 @@ impl Identity {
         let credentials = Arc::new(Credentials::load(&path, &revocations)?);
         let principal = credentials.principal.clone();
         let latest = Latest { seen, credentials, crls_seen: [None; 2] }.into();
-        let this = Self(Directory { path, principal, revocations, latest }.into());
+        let this = Self(
+            Directory { path, principal, revocations, latest, renewing: Mutex::new(()) }.into(),
+        );
         this.refresh();
         Ok(this)
     }
@@ -134,6 +139,27 @@ impl Identity {
         self.refresh();
         let _latest = self.0.latest.lock();
         self.0.save_crl()
+    }
+
+    /// Makes a key for the next certificate, and gives its public half. The one in use stays so.
+    pub fn begin_renewal(&self) -> Result<Vec<u8>, Error> {
+        let _renewing = self.0.renewing.lock();
+        renewal::begin(&self.0.path)
+    }
+
+    /// Takes up a certificate for that key, if it is this holder's and peers would accept it now.
+    pub fn complete_renewal(&self, pem: &str) -> Result<(), Error> {
+        let (_renewing, dir) = (self.0.renewing.lock(), &self.0.path);
+        let certificate =
+            CertificateDer::from_pem_slice(pem.as_bytes()).or(Err(Error::NotAskedFor))?;
+        next_key_for(&certificate, dir).ok_or(Error::NotAskedFor)?;
+        let (found, wanted) = (Principal::of(&certificate)?, self.principal().clone());
+        if found != wanted {
+            return Err(Error::Holder { dir: dir.clone(), found, wanted });
+        }
+        self.expiry_of(&certificate).map_err(Error::Refused)?;
+        renewal::commit(dir, pem)?;
+        renewal::finish(dir).map(|()| self.refresh())
     }
 
     /// What is wrong with the revocation lists in the directory. A bad one is otherwise ignored.
@@ -220,7 +246,7 @@ impl Directory {
         if fs::read(self.path.join(SAVED_CRL)).is_ok_and(|saved| saved == crl.pem().as_bytes()) {
             return Ok(());
         }
-        write_durably(&self.path, SAVED_CRL, crl.pem())
+        write_durably(&self.path, SAVED_CRL, crl.pem(), PUBLIC)
     }
 
     fn renewal(&self) -> Result<Credentials, Error> {

@@ -12,10 +12,12 @@ mod crl;
 mod identity;
 mod pending_handshakes;
 mod principal;
+mod renewal;
 mod revocations;
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
@@ -28,6 +30,10 @@ pub use principal::Principal;
 const CA: &str = "ca.pem";
 const CERT: &str = "cert.pem";
 const KEY: &str = "key.pem";
+/// The key of a renewal that is under way.
+const NEXT_KEY: &str = "key-next.pem";
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
 /// The revocation list as `decant certs` wrote it.
 const CRL: &str = "crl.pem";
 /// The newest list that a daemon has seen. It is a file of its own, so that copying an old
@@ -82,6 +88,12 @@ pub enum Error {
         /// What is wrong with the list.
         cause: CrlError,
     },
+    /// A certificate that was offered is not for the key of the latest renewal.
+    #[error("the certificate is not for the key that this daemon has made last; renew it again")]
+    NotAskedFor,
+    /// Peers would refuse a certificate that was offered.
+    #[error("the new certificate {0}")]
+    Refused(CertError),
     /// There is no list to publish.
     #[error(
         "no certificate has been revoked; `decant certs revoke --dir DIR` makes the first list"
@@ -113,10 +125,11 @@ impl Error {
 }
 
 /// Replaces a file whole or not at all, even if the power fails.
-fn write_durably(dir: &Path, name: &str, text: &str) -> Result<(), Error> {
+fn write_durably(dir: &Path, name: &str, text: &str, mode: u32) -> Result<(), Error> {
     let (path, draft) = (dir.join(name), dir.join(format!(".{name}.draft")));
     let replace = || {
-        let mut file = File::create(&draft)?;
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;

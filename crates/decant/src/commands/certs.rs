@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_trust::{Authority, Principal};
 
+use super::renew::renew_daemons;
 use super::revoke::revoke_and_publish;
 use crate::session::SessionArgs;
 use crate::show::Output;
@@ -32,10 +33,13 @@ enum Command {
     #[command(after_help = "Example:\n  decant certs issue --dir ./certs --host c --operator ann")]
     Issue(Issue),
     /// Replace every certificate; agents and controllers take up their new files as they run
-    #[command(after_help = "Example:\n  decant certs renew --dir ./certs")]
+    #[command(after_help = "Example:\n  decant certs renew --dir ./certs --online")]
     Renew {
         #[command(flatten)]
         dir: CaDir,
+        /// Have each agent and controller make its own key, and give it its certificate; only operators', viewers' and monitors' files are then to be copied
+        #[arg(long)]
+        online: bool,
         #[command(flatten)]
         validity: Validity,
     },
@@ -100,7 +104,10 @@ impl Args {
         match self.command {
             Command::Init(issue) => issue.run(output),
             Command::Issue(issue) => issue.dir.require_authority().and_then(|()| issue.run(output)),
-            Command::Renew { dir, validity } => dir.issue(dir.holders()?, validity, output),
+            Command::Renew { dir, validity, online: true } => {
+                dir.renew_online(validity, session).await
+            }
+            Command::Renew { dir, validity, .. } => dir.issue(dir.holders()?, validity, output),
             Command::Revoke { dir, paths, validity } => dir.revoke(&paths, validity, session).await,
             Command::PublishRevocations(dir) => dir.revoke(&[], Validity::default(), session).await,
             Command::RotateCa(dir) => {
@@ -131,7 +138,8 @@ impl Issue {
         let viewers = self.viewers.into_iter();
         wanted.extend(viewers.map(|name| under("viewers", Principal::Viewer(name))));
         wanted.iter().try_for_each(|(_, principal)| principal.check())?;
-        wanted.retain(|(dir, _)| !has_certificate(dir));
+        // A host that was renewed online has left no key here, and needs one if it is installed again.
+        wanted.retain(|(dir, _)| !(has_certificate(dir) && dir.join("key.pem").exists()));
         self.dir.issue(wanted, self.validity, output)
     }
 }
@@ -162,6 +170,20 @@ impl CaDir {
             publication.summary() + &made.collect::<String>()
         });
         publication.check()
+    }
+
+    async fn renew_online(&self, validity: Validity, session: &SessionArgs) -> Result<(), Error> {
+        let (holders, authority) = (self.holders()?, self.authority(validity)?);
+        let mut renewal = renew_daemons(&authority, &self.dir.join("hosts"), session).await?;
+        // The controller's directory is renewed too, for a controller that is set up later.
+        for (dir, holder) in
+            holders.iter().filter(|(_, holder)| !matches!(holder, Principal::Host(_)))
+        {
+            authority.issue(holder, dir)?;
+            renewal.made.push(dir.display().to_string());
+        }
+        session.output().result(&renewal, |renewal| renewal.summary());
+        renewal.check()
     }
 
     fn authority(&self, validity: Validity) -> Result<Authority, Error> {

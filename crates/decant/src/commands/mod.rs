@@ -1,6 +1,7 @@
 //! The operator's commands, one module for each noun.
 
 pub mod certs;
+mod daemons;
 pub mod events;
 pub mod host;
 mod host_clean;
@@ -10,6 +11,7 @@ pub mod migration;
 mod parameters;
 pub mod preparation;
 pub mod rebalance;
+mod renew;
 pub mod report;
 mod revoke;
 pub mod rollout;

@@ -1,15 +1,14 @@
 //! `decant certs revoke` and `publish-revocations`: brings the revocation list to every daemon.
 
 use decant_api::RevocationList;
-use decant_http::{AgentClient, ControllerClient, server_certificate};
+use decant_http::server_certificate;
 use decant_trust::{Authority, Crl, Principal};
 use futures_util::{StreamExt, future::join_all, stream};
 use serde::Serialize;
 
+use super::daemons::{DAEMONS_AT_ONCE, Daemon, find_daemons};
 use crate::Error;
 use crate::session::SessionArgs;
-
-const DAEMONS_AT_ONCE: usize = 64;
 
 /// Which daemons a revocation list has reached.
 #[derive(Serialize)]
@@ -22,11 +21,6 @@ pub struct CrlDelivery {
     missed: Vec<String>,
 }
 
-enum Daemon {
-    Agent(Box<AgentClient>),
-    Controller(ControllerClient),
-}
-
 /// Revokes every certificate that `holders` have had, and gives the list to each daemon that answers.
 pub async fn revoke_and_publish(
     authority: &Authority,
@@ -34,7 +28,7 @@ pub async fn revoke_and_publish(
     session: &SessionArgs,
 ) -> Result<CrlDelivery, Error> {
     record_certificates_in_use(authority, holders, session).await?;
-    let (daemons, mut missed) = find_daemons(session).await;
+    let (daemons, mut missed) = find_daemons(session, session.identity()).await;
     let fetching = stream::iter(&daemons).map(|(_, daemon)| daemon.revocations());
     let lists: Vec<_> = fetching.buffered(DAEMONS_AT_ONCE).collect().await;
     let known: Vec<_> = lists.iter().flatten().filter_map(|it| Crl::parse(&it.pem).ok()).collect();
@@ -83,45 +77,6 @@ async fn record_certificates_in_use(
         }
     }
     Ok(())
-}
-
-/// Agents are told directly, since the certificate that is revoked may be the controller's. Also
-/// gives why some cannot be found.
-async fn find_daemons(session: &SessionArgs) -> (Vec<(String, Daemon)>, Vec<String>) {
-    let (controller, identity) = match session.open().and_then(|it| Ok((it, session.identity()?))) {
-        Ok((session, identity)) => (session.controller, identity),
-        Err(error) => return (Vec::new(), vec![format!("any daemon: {error}")]),
-    };
-    let (addresses, unfound) = session.controllers();
-    let (hosts, missed) = match controller.hosts().await {
-        Ok(hosts) => (hosts, Vec::new()),
-        Err(error) => (Vec::new(), vec![format!("any host: {error}")]),
-    };
-    let agents = hosts.iter().map(|host| {
-        let client = AgentClient::new(&host.name, host.address, identity.as_ref());
-        (format!("host `{}`", host.name), Daemon::Agent(client.into()))
-    });
-    let controllers = addresses.iter().map(|&address| {
-        let client = ControllerClient::new(address, identity.as_ref());
-        (format!("controller {address}"), Daemon::Controller(client))
-    });
-    (agents.chain(controllers).collect(), [missed, unfound].concat())
-}
-
-impl Daemon {
-    async fn revocations(&self) -> Result<RevocationList, decant_http::Error> {
-        match self {
-            Self::Agent(client) => client.revocations().await,
-            Self::Controller(client) => client.revocations().await,
-        }
-    }
-
-    async fn offer(&self, list: &RevocationList) -> Result<RevocationList, decant_http::Error> {
-        match self {
-            Self::Agent(client) => client.offer_revocations(list).await,
-            Self::Controller(client) => client.offer_revocations(list).await,
-        }
-    }
 }
 
 impl CrlDelivery {

@@ -120,3 +120,47 @@ fn a_host_is_revoked_though_the_authoritys_directory_is_from_before_its_renewal(
     site.expect("certs revoke --dir authority authority/hosts/a", 0, "certificates revoked: 2");
     site.expect_soon("host list", "its certificate was revoked");
 }
+
+#[test]
+fn daemons_are_renewed_with_keys_of_their_own_which_a_revocation_still_finds() {
+    let mut site = site();
+    let key_in = |dir: &str| std::fs::read(site.path(dir).join("key.pem")).ok();
+    let old_keys = ["certs/hosts/a", "certs/controller"].map(|dir| (dir, key_in(dir)));
+    site.expect("host add b IP:1", 4, "was added");
+    let (code, said) = site.run("certs renew --dir authority --online");
+    assert!(
+        code == 4 && said.contains("daemons renewed: 2") && said.contains("  host `b`: "),
+        "{said}"
+    );
+    for (dir, old) in old_keys {
+        assert!(key_in(dir) != old && key_in(dir) != key_in(&dir.replace("certs", "authority")));
+    }
+    assert!(key_in("authority/hosts/a").is_none() && key_in("authority/hosts/b").is_some());
+
+    site.expect("host remove b", 0, "");
+    for daemon in ["agent", "controller"] {
+        site.kill(daemon);
+        site.launch(daemon);
+    }
+    site.expect_soon("host list --json", r#""reachable": true"#);
+    site.expect("certs revoke --dir authority authority/hosts/a", 0, "certificates revoked: 2");
+    site.expect_soon("host list", "its certificate was revoked");
+    // This operator's directory lacks the list.
+    site.expect("certs renew --dir authority --online", 4, "its certificate was revoked");
+}
+
+#[test]
+fn the_authority_is_replaced_though_it_has_no_hosts_key() {
+    let site = site();
+    site.expect("certs rotate-ca --dir authority", 0, "changed");
+    site.copy("authority/ca.pem", "certs/operator/ca.pem");
+    site.copy("authority/ca.pem", "certs/controller/ca.pem");
+    // A host that does not trust the new authority yet keeps its certificate.
+    let renew = "certs renew --dir authority --online";
+    site.expect(renew, 4, "host `a`: the new certificate");
+    site.copy("authority/ca.pem", "certs/hosts/a/ca.pem");
+    site.expect(renew, 0, "daemons renewed: 2");
+    site.expect("certs retire-old-ca --dir authority", 2, "hosts/b");
+    std::fs::remove_dir_all(site.path("authority/hosts/b")).unwrap();
+    site.expect("certs retire-old-ca --dir authority", 0, "changed");
+}

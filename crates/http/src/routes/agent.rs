@@ -9,6 +9,7 @@ use decant_api::agent::{
 };
 use decant_api::cleaning::{DiskLineage, RemoveOldDisk, SetAsideFile};
 use decant_api::disks::{ComparedFiles, Finding, Image};
+use decant_api::renewal::{NextCertificate, NextKey};
 use decant_api::seeds::{OutgoingSeed, SeedOrder};
 use decant_api::steps::StepOrder;
 use decant_api::{Console, Migration, MigrationId, RevocationList, Vm, VmSpec};
@@ -170,6 +171,11 @@ routes! {
     /// Say which moves have brought the local disks of a domain that runs here
     LINEAGE = GET "/v2/domains/{uuid}/lineage" as READ, fn lineage(uuid: &str) lists DiskLineage;
 
+    /// Make a key for this daemon's next certificate; the one in use stays so
+    BEGIN_RENEWAL = POST "/v2/certificate/key" as RENEW, fn begin_renewal() gives NextKey;
+    /// Take up a certificate for that key
+    COMPLETE_RENEWAL = PUT "/v2/certificate" as RENEW,
+        fn complete_renewal(; takes NextCertificate) gives_nothing;
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;
     /// Offer a newer revocation list

@@ -15,6 +15,7 @@ use decant_api::lists::{HostQuery, ListQuery, MigrationQuery, PastMoveQuery, VmQ
 use decant_api::overview::{Overview, Sample};
 use decant_api::preparation::{Preparation, StartPreparation};
 use decant_api::rebalance::{Rebalance, RebalancePlan, StartRebalance};
+use decant_api::renewal::{NextCertificate, NextKey};
 use decant_api::report::{NightReport, PastMove, ReportQuery};
 use decant_api::rollout::{
     DryRun, DryRunProgress, Forecast, RetryRollout, Rollout, RolloutSummary, StartRollout,
@@ -306,6 +307,11 @@ routes! {
     WATCH_EVENTS = GET "/v2/events/watch" as VIEW,
         fn watch_events(; asks Resume) streams Event;
 
+    /// Make a key for this daemon's next certificate; the one in use stays so
+    BEGIN_RENEWAL = POST "/v2/certificate/key" as RENEW, fn begin_renewal() gives NextKey;
+    /// Take up a certificate for that key
+    COMPLETE_RENEWAL = PUT "/v2/certificate" as RENEW,
+        fn complete_renewal(; takes NextCertificate) gives_nothing;
     /// Show the revocation list in force
     REVOCATIONS = GET "/v2/revocations" as READ, fn revocations() gives RevocationList;
     /// Offer a newer revocation list

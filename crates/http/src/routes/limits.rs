@@ -61,6 +61,8 @@ const fn limits(roles: &'static [Role], max_body_bytes: usize, max_in_flight: us
 pub(super) const SCRAPE: Limits = limits(&[Operator, Controller, Monitor], KIB, 64);
 pub(super) const READ: Limits = limits(&[Operator, Controller], KIB, 1024);
 pub(super) const REVOKE: Limits = limits(&[Operator, Controller], 2 * MIB, 64);
+/// A daemon takes only a certificate that its authority has signed, so this gives an operator no power over it.
+pub(super) const RENEW: Limits = limits(&[Operator], 16 * KIB, 64);
 /// For what the controller answers from its own memory, with no work for any host.
 pub(super) const VIEW: Limits = limits(&[Operator, Viewer], KIB, 4096);
 pub(super) const OPERATOR_READ: Limits = limits(&[Operator], KIB, 4096);

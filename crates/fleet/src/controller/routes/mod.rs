@@ -26,7 +26,7 @@ use decant_api::{Console, Migration, MigrationId, Problem, ProblemKind, Vm};
 use decant_http::routes::controller as route;
 use decant_http::{
     AgentClient, Caller, ErrorResponse, Json, Path, Reply, RouterExt, audited, lines,
-    revocation_routes,
+    renewal_routes, revocation_routes,
 };
 use decant_trust::Identity;
 use futures_util::stream;
@@ -81,6 +81,7 @@ pub(super) fn router(current_leader: CurrentLeader, setup: Setup, store: Store) 
         .merge(status::router(setup.clone()))
         .with_state(current_leader)
         .layer(Extension(store.clone()))
+        .merge(renewal_routes(setup.identity.clone()))
         .merge(
             revocation_routes(setup.identity.clone())
                 .layer(from_fn_with_state((store, setup.identity.clone()), share_revocations)),

@@ -37,6 +37,14 @@ impl Checker {
         this
     }
 
+    /// Only an operator may renew a certificate.
+    fn try_renewal(&mut self, operator: Curl) {
+        let usual = std::mem::replace(&mut self.server, operator);
+        self.call("POST /v2/certificate/key", NONE);
+        self.exchange("PUT /v2/certificate", json!({ "pem": "nonsense" }), 400);
+        self.server = usual;
+    }
+
     fn call(&mut self, request: &str, body: Value) -> Value {
         self.exchange(request, body, 200)
     }
@@ -193,6 +201,7 @@ fn the_controller_is_as_its_document_says() {
         for path in hosts.into_iter().chain(others).chain(report) {
             api.call(&format!("GET /v2/{path}"), NONE);
         }
+        api.try_renewal(Curl::controller(testbed, &Trust::operator()));
         api.call("DELETE /v2/vms/vm", NONE);
         api.call("POST /v2/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
         api.finish(&[
@@ -210,6 +219,7 @@ fn an_agent_is_as_its_document_says() {
         testbed.control.kill_controllers().unwrap();
         let agent = |host| Curl::agent(testbed, host, &Principal::controller());
         let mut api = Checker::new("agent", agent("a"));
+        api.try_renewal(Curl::agent(testbed, "a", &Trust::operator()));
         let vm = api.call("GET /v2/watch", NONE)["vms"][0].clone();
         api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
         api.exchange("POST /v2/vms/vm/resolve", json!({ "epoch": 1, "resume": true }), 409);
