@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority|kept-address|steps
+# usage: offline.sh n1|n4|n5|n7|n9|several|bad-flag|kept-file|follower|no-authority|kept-address|steps|jobs|controllers
 # `enroll` and the documents' commands, with no containers. Host a is this machine, in a mount namespace of its own, and ssh, systemd
 # and apt are stand-ins. The scripts beside this one use real machines.
 . "$(dirname "$0")/../host/lib.sh"
@@ -86,6 +86,25 @@ kept-address)
     stand_in decant '[ "$1" = host ] || exec real-decant "$@"; [ "$2" = add ] && echo "$*" >>~/added || cat ~/known'
     enroll || setup_failed "enroll failed"
     [ "$(cat ~/added)" = 'host add a 192.0.2.10:7501' ] || bug "its address was replaced" ;;
+jobs)
+    # Each host waits until as many have begun as may, and then fails.
+    stand_in ssh 'mkdir ~/running/$1; ls ~/running | wc -l >>~/counts; echo $1 >>~/begun
+until [ $(wc -l <~/begun) -ge 3 ]; do sleep 0.1; done; rmdir ~/running/$1; echo "$1 is down" >&2; exit 255'
+    mkdir running
+    ! enroll --jobs 0 2>said && grep -q Usage said || bug "no jobs are taken"
+    ! enroll --jobs 3 b c d e b 2>said && grep -q 'not set up.*: b c d e a\.' said || bug "the bad hosts are not named, each once"
+    [ "$(sort -n counts | tail -n 1)" = 3 ] || bug "not three at a time: $(xargs <counts)"
+    [ "$(grep -c '^\(.\): \1 is down$' said)" = 5 ] || bug "a line does not name its host" ;;
+controllers)
+    printf '192.0.2.%s\n' '1 c1' '2 c2' '3 c3' >>"$W/hosts"
+    refuses() { ! "$W/packaging/enroll" --package decant_1.deb --controllers "$1" 2>said && grep -q "$2" said || bug "$1: $(cat said)"; }
+    for list in '' c1,c2 c1,c2,c2 c1,c2,c3,a; do refuses "$list" 'three or five'; done
+    refuses 'c1,c2,c3;' 'has no address'
+    cp /usr/share/decant/controller.toml /etc/decant/
+    refuses c1,c2,c3 'decant store export'
+    printf '[etcd]\n' >/etc/decant/controller.toml
+    refuses c1,c2,c3 'names an etcd already'
+    [ ! -e ~/apt ] && [ ! -e ~/systemctl ] && [ ! -e ~/certs ] && [ ! -e ~/etcd-certs ] || bug "a refusal has changed something" ;;
 no-authority)
     mkdir /etc/decant/controller; touch /etc/decant/controller/ca.pem
     ! enroll && [ ! -e ~/certs ] && [ ! -e /etc/decant/host ] || bug "a second authority was made" ;;
