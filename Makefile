@@ -41,7 +41,7 @@ package: build
 	@scripts/install-packages rpm
 	packaging/build
 
-# Follows docs/install.md and docs/runbook.md on three fresh Debian machines, in containers.
+# Follows docs/install.md, runbook.md and fleet.md on three fresh Debian machines, in containers.
 # With TRY=libvirt, it follows the README's commands for draining a libvirt host.
 try-package: package
 	@scripts/install-packages debootstrap systemd-container
