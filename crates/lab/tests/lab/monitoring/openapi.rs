@@ -201,7 +201,7 @@ fn the_controller_is_as_its_document_says() {
         for path in hosts.into_iter().chain(others).chain(report) {
             api.call(&format!("GET /v2/{path}"), NONE);
         }
-        api.try_renewal(Curl::controller(testbed, &Trust::operator()));
+        api.try_renewal(Curl::controller(testbed, &operator()));
         api.call("DELETE /v2/vms/vm", NONE);
         api.call("POST /v2/vms", json!({ "spec": testbed.spec(&testbed.fleet.vms[0]) }));
         api.finish(&[
@@ -219,7 +219,7 @@ fn an_agent_is_as_its_document_says() {
         testbed.control.kill_controllers().unwrap();
         let agent = |host| Curl::agent(testbed, host, &Principal::controller());
         let mut api = Checker::new("agent", agent("a"));
-        api.try_renewal(Curl::agent(testbed, "a", &Trust::operator()));
+        api.try_renewal(Curl::agent(testbed, "a", &operator()));
         let vm = api.call("GET /v2/watch", NONE)["vms"][0].clone();
         api.exchange("GET /v2/vms/vm/console/0", NONE, 400);
         api.exchange("POST /v2/vms/vm/resolve", json!({ "epoch": 1, "resume": true }), 409);
