@@ -16,7 +16,7 @@ quietly a 'pid=$(cat /run/libvirt/qemu/web.pid); grep -q machine-qemu /proc/$pid
 quietly ctl 'decant vm migrate web --to b --no-wait --streams 2; until decant migration postcopy web; do sleep 1; done
     timeout 60 sh -c "until decant migration list | grep postcopy-active; do sleep 0.2; done"'
 if [ "$1" = reboot ]; then
-    say a 'systemctl reboot'
+    say a 'systemctl stop decant-hold-reboot; systemctl reboot'
 else
     quietly b 'systemd-run --unit upgrade sh -c "dpkg -i /root/decant_*.deb"
         timeout 30 sh -c "until journalctl -u decant-agent | grep -q stopping,.once; do sleep 0.2; done"
