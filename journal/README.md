@@ -98,6 +98,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [A drain leaves a destination that nobody hears](leaving-a-silent-destination.md).
 - [A planner for short turns](short-turns.md): the floor, chains of evictions, and a host that never returns.
 - [Hosts that patch themselves](host-steps.md): a step that runs once, kexec, and the ways back from a bad kernel.
+- [A fleet's life](a-fleets-life.md): a viewer's role, a renewal that survives a crash, the hold on reboots, and why shut-off domains do not move.
 - [A canary is judged under guests](canaries-under-guests.md); [spreading a rollout, and counting processors](spreading-a-rollout.md) (SRE2); [a history of rollouts](a-history-of-rollouts.md).
 - [A zone in a night](a-zone-in-a-night.md): what generations, racks and headroom each gain, and creations that were refused.
 - [Fencing a deposed controller](fencing.md), and [etcd through its JSON gateway](etcd-without-protoc.md).
