@@ -5,7 +5,7 @@
 At 39a7c91 the planner knew only memory, and its simulated night had like hosts and no racks. With three CPU generations added to that model, 400 hosts
 did not end in six hours, and 240,000 moves were refused. With racks of 40 behind 125 Gbit/s the night was a quarter longer, since ties went by name and so to neighbours.
 
-The aim: 4,000 hosts in 4.5 hours and 1.12 times the floor, with 1.2 moves a VM; and 1.25 times the floor with 5% spare. [The manual](../docs/rollouts.md#a-zone) has the inputs and defines the floor.
+The aim: 4,000 hosts in 4.5 hours and 1.12 times the floor, with 1.2 moves a VM; and 1.25 times the floor with 5% spare. [The manual](../docs/nights.md#a-zone) has the inputs and defines the floor.
 
 ## What each rule gains by itself
 

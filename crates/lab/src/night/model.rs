@@ -1,4 +1,4 @@
-//! What moving a guest takes, worked out from how it writes. `docs/rollouts.md` has its error
+//! What moving a guest takes, worked out from how it writes. `docs/nights.md` has its error
 //! against real drains.
 
 use decant_api::agent::MemoryStats;

@@ -30,7 +30,7 @@ const OPERATIONS_A_SECOND: f64 = 4.0;
 const PATCH: Seconds = 3.0;
 const DEADLINE: Seconds = 600.0;
 
-/// How a rollout went. Times are reported, but are no part of `ok`. `docs/rollouts.md` explains each key.
+/// How a rollout went. Times are reported, but are no part of `ok`. `docs/nights.md` explains each key.
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
 pub struct Report {
