@@ -287,6 +287,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SS8](bug-ss8-abort-says-done.md). `virsh domjobabort` succeeded, and the guest moved.
 - [SS9](bug-ss9-hard-reboot-counted-as-lost.md). A tenant's hard reboot counted as a lost VM.
 - [DK1](bug-dk1-zero-write-aborts-qemu.md). A zero write aborted QEMU under a blocking mirror.
+- [QH1, QH2](bug-qh1-nbd-server-ends-qemu.md). A client of its NBD server could hang or abort QEMU 7.2.
+- [LK1](bug-lk1-mirror-ends-in-a-pause.md). After a mirror had failed in the pause, QEMU 7.2 could start no other.
 - [OS1](bug-os1-odd-size-aborts-qemu.md). Copying a raw file that ends within a block aborted QEMU.
 - [SS1](bug-ss1-restart-in-the-set-up.md). A restart in a move's set-up went unnoticed.
 - [SS2](bug-ss2-base-changes-after-its-hash.md). A local base that changed after its hash became the guest's.

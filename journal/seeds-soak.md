@@ -76,8 +76,8 @@ it prepared both hosts at once; it allowed one bitmap for each seed, where there
 
 | seed, move | QEMU | what was wrong | cause |
 | --- | --- | --- | --- |
-| 997199, 3.0 | 7.2 | The guest stopped in a write, and its QEMU never answered again. No fault had struck its host yet. A copy ahead had begun 0.6 s before, and the move was being set up. The disk was qcow2 with subclusters and `detect_zeroes`. | QH1, not traced. It may be QEMU's own. |
-| 997199, 0.4 and 707667, 4.4 | 7.2 | "Need a root block node", in the move after one that had ended at its Suspend. Both domains had LUKS. It replays with `SUITE=bookworm ONLY=0`. | LK1, not traced. We suspect that the last mirror's filter is still there. |
+| 997199, 3.0 | 7.2 | The guest stopped in a write, and its QEMU never answered again. No fault had struck its host yet. A copy ahead had begun 0.6 s before, and the move was being set up. The disk was qcow2 with subclusters and `detect_zeroes`. | [QH1](bug-qh1-nbd-server-ends-qemu.md), since fixed |
+| 997199, 0.4 and 707667, 4.4 | 7.2 | "Need a root block node", in the move after one that had ended at its Suspend. Both domains had LUKS. | [LK1](bug-lk1-mirror-ends-in-a-pause.md), since fixed |
 | 585819, 3.1 | | A volume was refused as not blank after its host's power cut. | A loop device's name does not outlast a boot. Why the soak's dry run had not shown that is not known. |
 | 397824, 2.5 | | A file could not be removed. | The soak's: `chattr -i` was lost in a power cut. |
 | 174455, 4.0 | | A base had gone. | The soak's: it was not synced before a power cut. |

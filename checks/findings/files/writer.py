@@ -123,7 +123,7 @@ class Writer(Domain):
         for node in self.monitor("query-named-block-nodes", flat=True):
             bitmaps = [it["name"] for it in node.get("dirty-bitmaps", []) if it.get("name", "").startswith("decant")]
             kept = [it for it in bitmaps if it.startswith("decant-kept")]
-            found += [f"the bitmap {it}" for it in bitmaps if it not in kept[:6]] + [f"the node {node['node-name']}"] * (node["drv"] == "nbd")
+            found += [f"the bitmap {it}" for it in bitmaps if it not in kept[:6]] + [f"the node {node['node-name']}"] * (node["drv"] in ("nbd", "mirror_top"))
         return found
 
     def stray_files(self) -> list[str]:

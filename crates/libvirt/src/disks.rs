@@ -65,6 +65,42 @@ pub struct Disk {
     pub has_data_file: bool,
     /// Where its own image begins within its file or device, if it is a slice of that.
     pub offset: u64,
+    /// Whose I/O thread serves it, if any does.
+    pub io_thread: Option<IoThread>,
+}
+
+/// Whose I/O thread serves a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoThread {
+    /// Its own, which leaves it to QEMU's main thread while the guest is paused.
+    Own,
+    /// Its SCSI controller's, which never does.
+    Controller,
+}
+
+impl IoThread {
+    /// Of a `<disk>`. One with no address yet may get any controller of its bus.
+    fn of(disk: Node<'_, '_>) -> Option<Self> {
+        let attribute = |element, name| children(disk, element).find_map(|it| it.attribute(name));
+        let index = attribute("address", "controller");
+        let serves_it = |controller: Node<'_, '_>| {
+            controller.attribute("type") == attribute("target", "bus")
+                && (index.is_none() || controller.attribute("index") == index)
+                && Self::is_named_by(controller)
+        };
+        match Self::is_named_by(disk) {
+            true => Some(Self::Own),
+            false => {
+                children(disk.parent()?, "controller").any(serves_it).then_some(Self::Controller)
+            }
+        }
+    }
+
+    /// Whether a `<disk>` or a `<controller>` has one.
+    pub(crate) fn is_named_by(device: Node<'_, '_>) -> bool {
+        children(device, "driver")
+            .any(|it| it.has_attribute("iothread") || children(it, "iothreads").next().is_some())
+    }
 }
 
 /// Where an image is.
@@ -129,6 +165,7 @@ impl Disk {
                 .flat_map(|it| children(it, "slice"))
                 .find_map(|it| it.attribute("offset")?.parse().ok())
                 .unwrap_or(0),
+            io_thread: IoThread::of(disk),
             below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
         }
     }

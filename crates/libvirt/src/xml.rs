@@ -65,9 +65,8 @@ impl<'a> DomainXml<'a> {
 
     /// Whether a disk or a disk controller is served by an I/O thread.
     pub fn has_device_with_io_thread(&self) -> bool {
-        let mut drivers =
-            self.all("devices/disk/driver").chain(self.all("devices/controller/driver"));
-        drivers.any(|it| it.has_attribute("iothread") || child(it, "iothreads").is_some())
+        let mut devices = self.all("devices/disk").chain(self.all("devices/controller"));
+        devices.any(crate::disks::IoThread::is_named_by)
     }
 
     /// Whether the guest keeps its free pages, though its RAM could give them up. Reporting frees nothing

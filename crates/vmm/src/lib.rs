@@ -34,7 +34,9 @@ pub use qemu::{Installation, Monitor, is_tested_qemu};
 pub use relay::{Relay, Service};
 pub use stream::{Invitation, Sent, StreamFigures, StreamSender};
 pub use throttle::Throttle;
-pub use whereabouts::{FindDomain, SEED_SOCKET, Whereabouts, job_label};
+pub use whereabouts::{
+    FindDomain, SAMPLE_SOCKET, SEED_SOCKET, Whereabouts, closed_socket, job_label,
+};
 
 /// Why a VMM did not do as asked.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -41,6 +41,14 @@ pub enum Whereabouts {
 /// In a domain's own directory: where its QEMU serves an agent that seeds its disks' copies.
 pub const SEED_SOCKET: &str = "decant-seed";
 
+/// The same, for an agent that compares blocks of its network disks.
+pub const SAMPLE_SOCKET: &str = "decant-disks";
+
+/// Where one of those sockets is, once a guard has shut the agent out.
+pub fn closed_socket(socket: &Path) -> PathBuf {
+    socket.with_extension("closed")
+}
+
 impl Whereabouts {
     /// Finds the VMM whose RAM file is `ram`, as a new agent would, and [waits for a turn](Vmm::await_turn).
     pub fn reach(&self, ram: &Path, find_domain: FindDomain) -> Result<Arc<dyn Vmm>, Error> {
@@ -70,12 +78,15 @@ impl Whereabouts {
     /// Ends the streams that `agent` relays for the VMM, or reads its disks by. A QEMU that waits for one may answer no command.
     pub fn cut_relay(&self, agent: &Process) -> io::Result<()> {
         let Self::Domain { directory: Some(directory), .. } = self else { return Ok(()) };
-        let seeds = directory.join(SEED_SOCKET);
+        let servers = [SEED_SOCKET, SAMPLE_SOCKET].map(|name| directory.join(name));
+        // An agent that goes on must not connect again: QEMU 7.2 hangs if its server is stopped in a handshake.
+        servers.iter().for_each(|socket| _ = fs::rename(socket, closed_socket(socket)));
+        let is_server = |path: &Path| servers.iter().any(|server| server == path);
         let is_relayed = |socket: &UnixStream| {
             socket
                 .local_addr()
                 .is_ok_and(|own| own.as_pathname().and_then(Path::parent) == Some(directory))
-                || socket.peer_addr().is_ok_and(|peer| peer.as_pathname() == Some(&seeds))
+                || socket.peer_addr().is_ok_and(|peer| peer.as_pathname().is_some_and(is_server))
         };
         for mut socket in sockets_of(agent)?.filter(is_relayed) {
             socket.shutdown(Shutdown::Both)?;

@@ -12,6 +12,7 @@ use crate::carrier::{backends, qemu, qemu_tls};
 use crate::inventory::local_files::LocalFiles;
 use crate::offer::{Accepted, Objection};
 use crate::storage::arriving::{ArrivingDisks, check_for_bitmaps};
+use crate::storage::nbd_server::check_takes_copies;
 use crate::workarounds::definition_probe;
 use crate::{Libvirt, definition};
 
@@ -47,7 +48,9 @@ fn check(
         Objection::CannotCarry(why) => cannot_carry(why),
         Objection::Unsafe(why) => failed(why),
     })?;
-    let Offer { definition, stream, .. } = &accepted.offer;
+    let Offer { xml, definition, stream, .. } = &accepted.offer;
+    let disks = DomainXml::parse(xml).map_err(failed)?.disks();
+    check_takes_copies(libvirt, &disks, &local.copied).map_err(failed)?;
     definition::check_no_managed_save(domain).map_err(failed)?;
     stream.iter().try_for_each(|it| check_for_bitmaps(&it.images_with_bitmaps)).map_err(failed)?;
     if let Some(xml) = definition {

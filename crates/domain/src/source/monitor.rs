@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use crate::carrier::sockets::private_directory;
 use crate::machine::source::Status;
 use crate::resume_blocker;
+use crate::storage::nbd_server;
 use crate::storage::network::samples;
 
 /// QEMU serves one client at a time, and a libvirtd that has just started may be that one.
@@ -38,7 +39,7 @@ pub(super) fn resume(mut monitor: Monitor, qemu: &Process, domain: &Domain) -> i
     monitor.call("migrate_cancel", json!({}))?;
     if Status::of(&monitor.call("query-status", json!({}))?) != Status::Other {
         if samples::has_server(qemu) {
-            _ = monitor.call("nbd-server-stop", json!({}));
+            nbd_server::STOP.iter().for_each(|command| _ = monitor.call(command, json!({})));
         }
         // The blocker may be down already. If it stays up, `cont` says so.
         _ = monitor.call("blockdev-del", json!({ "node-name": resume_blocker::BLOCKER }));

@@ -15,6 +15,7 @@ pub(crate) mod kept;
 pub(crate) mod marking;
 pub(crate) mod mirror;
 pub(crate) mod nbd;
+pub(crate) mod nbd_server;
 pub(crate) mod network;
 pub(crate) mod proven_files;
 pub(crate) mod seed;

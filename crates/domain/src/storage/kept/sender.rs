@@ -25,7 +25,7 @@ use crate::set_up::{Orderer, Request};
 use crate::storage::copies::copy_targets::can_be_made;
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::layout::outlines;
-use crate::storage::seed::source::{End, Holds, Seeding};
+use crate::storage::seed::source::{End, Holds, Seeding, check_readable};
 use crate::{Libvirt, find_qemu, read_status};
 
 /// How often a fresh copy's bitmaps are looked at.
@@ -296,6 +296,10 @@ impl Shared {
             return Err(Setback::Refused(why.into()));
         }
         let all = Vec::from_iter(disks.values().map(|(disk, _)| disk.clone()));
+        check_readable(connection, &self.domain, &all).map_err(|error| match error {
+            SeedError::IoThread(_) => Setback::Refused(error.to_string()),
+            _ => error.into(),
+        })?;
         let outlines = if is_refresh { BTreeMap::new() } else { outlines(connection, &all)? };
         let outline_of = |disk: &Disk| outlines.get(&disk.target).cloned().unwrap_or_default();
         let offered = disks.values().map(|(disk, image)| OfferedDisk {

@@ -167,6 +167,7 @@ impl Jobs<'_> {
         let buffer_bytes = buffer_bytes(rate);
         // With one chunk in flight, small ones would make a long RTT worse.
         let chunk_bytes = manner.seeded_chunk_bytes.filter(|_| buffer_bytes > CHUNK_BYTES);
+        let on_error = on_error(self.version()?);
         let job = json!({
             "job-id": name(index),
             "device": node,
@@ -176,6 +177,8 @@ impl Jobs<'_> {
             "buf-size": buffer_bytes,
             // Its error must be seen, and libvirt passes on no event of a job that is not its own.
             "auto-dismiss": false,
+            "on-source-error": on_error,
+            "on-target-error": on_error,
         });
         self.qmp("blockdev-mirror", job).map(drop)
     }
@@ -242,6 +245,12 @@ fn buffer_bytes(rate: Option<u64>) -> u64 {
     if rate.is_some_and(|it| it < FULL_BUFFER_RATE) { CHUNK_BYTES } else { FULL_BUFFER_BYTES }
 }
 
+/// What a job does at an error. If one ends just as an older QEMU pauses its guest, that keeps the job's filter
+/// for good, and can start no other. So there none ends unasked. See `journal/bug-lk1-mirror-ends-in-a-pause.md`.
+fn on_error(version: Version) -> &'static str {
+    if version < (9, 0, 0) { "stop" } else { "report" }
+}
+
 /// Whether an entry of QEMU's `query-block` is that of the disk with this alias.
 pub(crate) fn is_drive_of(drive: &Value, alias: &str) -> bool {
     drive["qdev"].as_str().is_some_and(|path| path.split('/').any(|it| it == alias))
@@ -265,6 +274,10 @@ fn read(job: &Value) -> Job {
     let [copied, length] = ["offset", "len"].map(|it| job[it].as_u64().unwrap_or(0));
     let state = if job["status"] == "concluded" {
         JobState::Concluded(job["error"].as_str().map(String::from))
+    } else if job["io-status"] == "nospace" {
+        JobState::Halted("No space left on device".into())
+    } else if job["io-status"] == "failed" {
+        JobState::Halted("Input/output error".into())
     } else if job["ready"] != true {
         JobState::Copying
     } else if job["actively-synced"] == true {

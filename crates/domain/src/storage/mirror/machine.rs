@@ -51,6 +51,8 @@ pub enum JobState {
     Ready,
     /// It is ready, and each write of the guest's waits for its copy.
     Synchronous,
+    /// It has met this error, and copies nothing more, but is there until it is aborted.
+    Halted(String),
     /// It is over, with this error if any, and stays listed until it is dismissed.
     Concluded(Option<String>),
 }
@@ -177,7 +179,9 @@ impl Machine {
             match &job.state {
                 JobState::Copying => {}
                 JobState::Ready | JobState::Synchronous => ready += 1,
-                JobState::Concluded(Some(error)) => return Err(Failure::Job(error.clone())),
+                JobState::Halted(error) | JobState::Concluded(Some(error)) => {
+                    return Err(Failure::Job(error.clone()));
+                }
                 JobState::Concluded(None) if self.phase == Phase::Completing => completed += 1,
                 JobState::Concluded(None) => return Err(Failure::Interrupted),
             }

@@ -196,13 +196,13 @@ impl Mirror {
     fn begin_seeding(&self, copy: &DomainCopy) -> Result<Option<Seeding>, SeedError> {
         let qemu = (&copy.domain, copy.process().map_err(|_| SeedError::Ended)?);
         seed::end(&copy.libvirt, qemu)?;
-        let seeding = Seeding::new(&copy.libvirt, qemu, &self.disks, true)?;
-        match seeding.start_server() {
-            Err(error @ SeedError::NoServer(_)) => {
+        let seeding = Seeding::new(&copy.libvirt, qemu, &self.disks, true);
+        match seeding.and_then(|seeding| seeding.start_server().map(|()| seeding)) {
+            Err(error @ (SeedError::NoServer(_) | SeedError::IoThread(_))) => {
                 tracing::info!(%error, "its disks are not seeded, so QEMU copies all of them");
                 Ok(None)
             }
-            started => started.map(|()| Some(seeding)),
+            started => started.map(Some),
         }
     }
 

@@ -29,6 +29,7 @@ enum QemuJob {
     Ready,
     Completing,
     Aborting,
+    Halted,
     Concluded { has_failed: bool },
 }
 
@@ -73,6 +74,7 @@ impl Disk {
             QemuJob::None => return None,
             QemuJob::Copying | QemuJob::Aborting => JobState::Copying,
             QemuJob::Ready | QemuJob::Completing => JobState::Ready,
+            QemuJob::Halted => JobState::Halted(String::new()),
             QemuJob::Concluded { has_failed } => JobState::Concluded(has_failed.then(String::new)),
         };
         Some(Job { state, copied: 0, backlog: self.is_dirty.into(), is_held: false })
@@ -80,10 +82,11 @@ impl Disk {
 
     /// QEMU refuses a command that does not fit.
     fn ask(self, command: Command) -> Self {
-        use QemuJob::{Aborting, Completing, Concluded, Copying, Ready};
+        use QemuJob::{Aborting, Completing, Concluded, Copying, Halted, Ready};
         match (command, self.job) {
             (Command::Complete, Ready) => Self { job: Completing, ..self },
-            (Command::Complete, Copying) | (Command::Abort, Copying | Ready | Completing) => {
+            (Command::Complete, Copying)
+            | (Command::Abort, Copying | Ready | Completing | Halted) => {
                 Self { job: Aborting, ..self }
             }
             (Command::Dismiss, Concluded { .. }) => Self { job: QemuJob::None, ..self },
@@ -95,16 +98,19 @@ impl Disk {
     /// What its job may do by itself.
     fn successors(self) -> Vec<Self> {
         let failed = Self { job: QemuJob::Concluded { has_failed: true }, ..self };
+        let halted = Self { job: QemuJob::Halted, ..self };
         let flushed = |job| Self { job, is_unflushed: false, ..self };
         match self.job {
-            QemuJob::None | QemuJob::Concluded { .. } => vec![],
+            QemuJob::None | QemuJob::Halted | QemuJob::Concluded { .. } => vec![],
             QemuJob::Aborting => vec![failed],
             _ if self.is_dirty => {
-                vec![failed, Self { is_dirty: false, is_unflushed: true, ..self }]
+                vec![failed, halted, Self { is_dirty: false, is_unflushed: true, ..self }]
             }
-            QemuJob::Copying => vec![failed, flushed(QemuJob::Ready)],
+            QemuJob::Copying => vec![failed, halted, flushed(QemuJob::Ready)],
             QemuJob::Ready => vec![],
-            QemuJob::Completing => vec![failed, flushed(QemuJob::Concluded { has_failed: false })],
+            QemuJob::Completing => {
+                vec![failed, halted, flushed(QemuJob::Concluded { has_failed: false })]
+            }
         }
     }
 }
@@ -126,7 +132,8 @@ impl World {
 
     /// What the agent and QEMU do, if nobody interferes.
     fn own_steps(&self, bug: Option<Bug>) -> Vec<Self> {
-        let of_disk = |at: usize| self.disks[at].successors().into_iter().zip([at; 2]);
+        let of_disk =
+            |at: usize| self.disks[at].successors().into_iter().zip(std::iter::repeat(at));
         let jobs = (0..DISKS).flat_map(of_disk).map(|(disk, at)| self.with_disk(at, disk));
         jobs.chain(self.agents_steps(bug)).collect()
     }

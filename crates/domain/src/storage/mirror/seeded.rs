@@ -83,8 +83,12 @@ impl Successor for Starter {
         let mut signs = MirrorSigns { is_recording: true, is_held: true, copied_bytes: 0 };
         for job in jobs {
             let job = job.ok_or(Failure::Interrupted).map_err(failed)?;
-            if let JobState::Concluded(error) = job.state {
-                return Err(failed(error.map_or(Failure::Interrupted, Failure::Job)));
+            match job.state {
+                JobState::Halted(error) | JobState::Concluded(Some(error)) => {
+                    return Err(failed(Failure::Job(error)));
+                }
+                JobState::Concluded(None) => return Err(failed(Failure::Interrupted)),
+                _ => {}
             }
             signs.is_recording &= job.state != JobState::Copying || job.copied > 0;
             signs.is_held &= job.is_held;

@@ -4,13 +4,14 @@
 //! proof moves only on the operator's word. See `journal/bug-f14-network-disk-of-the-same-name.md`.
 
 use decant_api::disks::Location;
-use decant_libvirt::disks::Disk;
+use decant_libvirt::disks::{Disk, IoThread};
 use decant_libvirt::network_disks::NetworkImage;
 use decant_libvirt::{Connection, Domain, Error};
 
 use super::servers::is_ceph;
 use crate::Libvirt;
 use crate::storage::images::bitmap_storage::all_bitmaps;
+use crate::storage::nbd_server::aborts_in_io_threads;
 
 /// The largest image that is compared whole, which happens in the pause. A config drive is smaller.
 pub(super) const WHOLE_BYTES: u64 = 16 << 20;
@@ -25,14 +26,35 @@ pub(super) fn takes_snapshot(disk: &Disk, image: &NetworkImage) -> bool {
     is_ceph(&image.location) && image.is_top && disk.is_writable && disk.format != "qcow2"
 }
 
-/// Whether blocks of a disk that is not copied are compared. Other guests write to a shareable one, in the
-/// pause too, and the destination writes to an image [`with_bitmaps`] as it opens it.
-pub(super) fn is_compared(disk: &Disk, image: &NetworkImage, with_bitmaps: &[String]) -> bool {
-    !(disk.is_shareable || image.is_top && with_bitmaps.contains(&disk.target))
+/// Which of a domain's network images have blocks compared, unless they are copied.
+pub(super) struct Compared {
+    /// The destination writes to these disks' images as it opens them.
+    with_bitmaps: Vec<String>,
+    /// Whether its QEMU could abort once a disk was read whose controller has an I/O thread.
+    may_abort: bool,
+}
+
+impl Compared {
+    pub fn ask(libvirt: &mut Connection, domain: &Domain, disks: &[Disk]) -> Result<Self, Error> {
+        let may_abort = disks.iter().any(keeps_io_thread) && aborts_in_io_threads(libvirt, domain)?;
+        Ok(Self { with_bitmaps: with_bitmaps(libvirt, domain, disks)?, may_abort })
+    }
+
+    /// Other guests write to a shareable disk, in the pause too.
+    pub fn has(&self, disk: &Disk, image: &NetworkImage) -> bool {
+        !(disk.is_shareable
+            || image.is_top && self.with_bitmaps.contains(&disk.target)
+            || self.may_abort && keeps_io_thread(disk))
+    }
+}
+
+/// Blocks are compared only while the guest is paused.
+fn keeps_io_thread(disk: &Disk) -> bool {
+    disk.io_thread == Some(IoThread::Controller)
 }
 
 /// The targets of the `disks` whose qcow2 images have bitmaps, if any such image is on the network.
-pub(super) fn with_bitmaps(
+fn with_bitmaps(
     libvirt: &mut Connection,
     domain: &Domain,
     disks: &[Disk],

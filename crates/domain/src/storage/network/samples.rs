@@ -8,10 +8,10 @@
 //! move. That proves nothing, but catches most mistakes in the operator's word, and a cache that is stale.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use decant_libvirt::disks::Disk;
 use decant_libvirt::network_disks::NetworkImage;
@@ -22,19 +22,20 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::destination::ProvenNode;
-use super::identity::{WHOLE_BYTES, is_compared, takes_snapshot, with_bitmaps};
+use super::identity::{Compared, WHOLE_BYTES, takes_snapshot};
 use super::servers::provable;
 use super::snapshots::{self, Snapshot};
 use crate::Libvirt;
 use crate::carrier::sockets::{connect_to, private_directory};
 use crate::storage::error::DiskError;
 use crate::storage::nbd::{Client, Context};
+use crate::storage::nbd_server;
 
 /// Has what the guest writes during the move.
 const BITMAP: &str = "decant-written";
 
 /// In QEMU's own directory. It is there for as long as QEMU's NBD server is decant's.
-const SOCKET: &str = "decant-disks";
+const SOCKET: &str = decant_vmm::SAMPLE_SOCKET;
 
 /// The samples are an XML comment, since they may stand in libvirt's cookie.
 const NOTE: [&str; 2] = ["<!--decant:samples ", "-->"];
@@ -109,11 +110,11 @@ impl Sampler {
         is_copied: impl Fn(&Disk) -> bool,
     ) -> Result<Self, DiskError> {
         let (disks, mut images) = (job.disks(domain, false)?, Vec::new());
-        let marked = with_bitmaps(job, domain, &disks)?;
+        let compared = Compared::ask(job, domain, &disks)?;
         for disk in disks.iter().filter(|disk| !is_copied(disk)) {
             for own in provable(disk) {
                 let Some(mut image) = Image::new(disk, own) else { continue };
-                image.is_compared = is_compared(disk, own, &marked);
+                image.is_compared = compared.has(disk, own);
                 image.is_written &= image.is_compared;
                 if takes_snapshot(disk, own) && !host.vouches_for_names(&own.location) {
                     image.snapshot = Some(Arc::new(Snapshot::make(job, domain, (disk, own))?));
@@ -143,6 +144,12 @@ impl Sampler {
         let counters = counters(job, domain)?;
         let (mut server, mut samples) = (Server::start(job, (domain, qemu))?, Vec::new());
         for image in &self.0 {
+            let snapshot = image.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
+            if !image.is_compared {
+                let hash = hash(Vec::new(), snapshot.as_deref());
+                samples.push(Sample { image: image.key, blocks: Vec::new(), hash, snapshot });
+                continue;
+            }
             if image.is_written {
                 server.libvirt.qmp(domain, "block-dirty-bitmap-disable", image.bitmap())?;
             }
@@ -151,14 +158,12 @@ impl Sampler {
             let dirty = client.extents(Context::Dirty(BITMAP), 0..client.bytes, enough);
             let dirty = dirty.map_err(|error| image.unreadable(error))?;
             let dirty = Vec::from_iter(dirty.iter().map(|extent| extent.start));
-            let snapshot = image.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
             let blocks = match whole(client.bytes).filter(|_| snapshot.is_none()) {
-                _ if !image.is_compared => Vec::new(),
                 Some(all) => all,
                 None => choose_blocks(client.bytes, &dirty, written_end(&counters, image)),
             };
-            let hash = hash(&mut client, &blocks, snapshot.as_deref());
-            let hash = hash.map_err(|error| image.unreadable(error))?;
+            let data = client.read(&blocks).map_err(|error| image.unreadable(error))?;
+            let hash = hash(data, snapshot.as_deref());
             samples.push(Sample { image: image.key, blocks, hash, snapshot });
         }
         Ok(format!("{}{}{}", NOTE[0], json!(samples), NOTE[1]))
@@ -201,10 +206,9 @@ fn whole(bytes: u64) -> Option<Vec<(u64, u32)>> {
     (bytes <= WHOLE_BYTES).then(|| (0..bytes.div_ceil(STEP)).map(block).collect())
 }
 
-fn hash(client: &mut Client, blocks: &[(u64, u32)], snapshot: Option<&str>) -> io::Result<u64> {
-    let mut parts = client.read(blocks)?;
-    parts.extend(snapshot.map(Vec::from));
-    Ok(xxh3_64(&parts.concat()))
+fn hash(mut blocks: Vec<Vec<u8>>, snapshot: Option<&str>) -> u64 {
+    blocks.extend(snapshot.map(Vec::from));
+    xxh3_64(&blocks.concat())
 }
 
 /// Adds a note to a guest's state, where neither QEMU nor libvirt heeds it, nor the last release: at the end
@@ -264,16 +268,21 @@ pub(crate) fn compare(
             let blocks = sample.blocks.get(..MAX_COUNT).unwrap_or(&sample.blocks);
             let has_snapshot = |name: &&str| listed.iter().any(|all| all.has(&image.node, name));
             let snapshot = sample.snapshot.as_deref().filter(has_snapshot);
-            let mut client = server.open(&image, None)?;
-            let own = hash(&mut client, blocks, snapshot);
-            if own.map_err(|error| image.unreadable(error))? != sample.hash {
+            let (mut data, mut is_whole) = (Vec::new(), false);
+            // An image that is not compared may be one that QEMU must not be asked for.
+            if sample.snapshot.is_none() || !blocks.is_empty() {
+                let mut client = server.open(&image, None)?;
+                data = client.read(blocks).map_err(|error| image.unreadable(error))?;
+                is_whole = whole(client.bytes).is_some_and(|all| all == blocks);
+            }
+            if hash(data, snapshot) != sample.hash {
                 return Err(DiskError::Refused(format!(
                     "{} holds other data here than the guest has on the source; see whether another \
                      image has taken that name, or the destination's connection leads to another server",
                     image.name
                 )));
             }
-            is_proven = snapshot.is_some() || whole(client.bytes).is_some_and(|all| all == blocks);
+            is_proven = snapshot.is_some() || is_whole;
         }
         let is_owed = |own: &ProvenNode| own.needs_proof && own.node.as_ref() == Some(&image.node);
         if !is_proven && nodes.iter().any(is_owed) {
@@ -286,14 +295,14 @@ pub(crate) fn compare(
 /// Stops an NBD server that a dead agent has left in a QEMU. libvirt's backups need their own.
 pub(crate) fn stop_leftover_server(libvirt: &mut Connection, (domain, qemu): (&Domain, &Process)) {
     if let Ok(socket) = socket_of(qemu)
-        && socket.exists()
+        && nbd_server::is_at(&socket)
     {
         drop(Server { libvirt, domain, qemu, socket, nodes: Vec::new() });
     }
 }
 
 pub(crate) fn has_server(qemu: &Process) -> bool {
-    socket_of(qemu).is_ok_and(|it| it.exists())
+    socket_of(qemu).is_ok_and(|it| nbd_server::is_at(&it))
 }
 
 fn socket_of(qemu: &Process) -> io::Result<PathBuf> {
@@ -351,10 +360,7 @@ impl<'a> Server<'a> {
 
 impl Drop for Server<'_> {
     fn drop(&mut self) {
-        let stopped = self.libvirt.qmp(self.domain, "nbd-server-stop", json!({}));
-        if matches!(stopped, Ok(_) | Err(Error::Monitor(_))) {
-            _ = fs::remove_file(&self.socket);
-        }
+        _ = nbd_server::stop(self.libvirt, self.domain, &self.socket);
         for node in &self.nodes {
             _ = self.libvirt.qmp(self.domain, "blockdev-del", json!({ "node-name": node }));
         }

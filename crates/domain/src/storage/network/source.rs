@@ -14,7 +14,7 @@ use decant_vmm::disks::peers::{
 };
 use decant_vmm::qemu::await_completions;
 
-use super::identity::{is_compared, is_provable, with_bitmaps};
+use super::identity::{Compared, is_provable};
 use super::servers::{
     VOUCH, carrying, has_proof, is_ceph, node_sizes, provable, reach_first, resolve,
 };
@@ -180,8 +180,8 @@ impl Libvirt {
         };
         await_completions(qmp, ANSWER_TIMEOUT).map_err(text)?;
         let sizes = node_sizes(libvirt, domain).map_err(text)?;
-        let (marked, mut images) =
-            (with_bitmaps(libvirt, domain, &disks).map_err(text)?, Vec::new());
+        let (compared, mut images) =
+            (Compared::ask(libvirt, domain, &disks).map_err(text)?, Vec::new());
         for (disk, image, addresses, attached) in found {
             let can_grow = disk.is_writable && image.is_top && !image.is_raw;
             let bytes = image.node_name().and_then(|node| sizes.get(&node).copied());
@@ -189,7 +189,7 @@ impl Libvirt {
             let final_bytes = bytes.filter(|_| !(can_grow && is_ceph(&image.location)));
             let is_proven = !copied.contains(&disk.target.as_str())
                 && !self.vouches_for_names(&image.location)
-                && is_provable(disk, image, final_bytes, is_compared(disk, image, &marked));
+                && is_provable(disk, image, final_bytes, compared.has(disk, image));
             let served = ServedImage {
                 is_proven,
                 resolved: attached.resolved.iter().map(SocketAddr::ip).collect(),

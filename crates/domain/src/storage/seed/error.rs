@@ -15,6 +15,11 @@ pub(crate) enum SeedError {
     /// As during a backup that is pulled from it.
     #[error("its QEMU cannot start an NBD server: {0}")]
     NoServer(String),
+    #[error(
+        "its disk {0} has an I/O thread, and a QEMU before 8.2.3 can abort when such a disk is read \
+         by NBD"
+    )]
+    IoThread(String),
     #[error("one of its disks has been resized")]
     Resized,
     #[error("a copy failed: {0}")]

@@ -27,6 +27,7 @@ use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::nbd::{Context, Pool};
+use crate::storage::nbd_server::aborts_in_io_threads;
 
 /// How many of a disk's reads QEMU is given at once.
 const CONNECTIONS: usize = 8;
@@ -111,6 +112,7 @@ impl Seeding {
             return Err(SeedError::Busy);
         }
         tap::sweep(&mut monitor, (domain, qemu))?;
+        check_readable(&mut monitor, domain, disks)?;
         let drives = monitor.qmp(domain, "query-block", json!({}))?;
         let node_of = |Disk { alias, .. }: &Disk| {
             let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, alias))?;
@@ -287,6 +289,20 @@ impl Drop for Seeding {
 impl Listed {
     fn bytes(&self) -> u64 {
         self.data.iter().chain(&self.zeros).map(|range| range.end - range.start).sum()
+    }
+}
+
+/// Fails with [`SeedError::IoThread`] if to seed those `disks` could end their guest.
+pub(crate) fn check_readable(
+    monitor: &mut Connection,
+    domain: &Domain,
+    disks: &[Disk],
+) -> Result<(), SeedError> {
+    match disks.iter().find(|disk| disk.io_thread.is_some()) {
+        Some(disk) if aborts_in_io_threads(monitor, domain)? => {
+            Err(SeedError::IoThread(disk.target.clone()))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -20,6 +20,7 @@ use super::error::SeedError;
 use super::machine::Slot;
 use crate::carrier::sockets::{connect_to, private_directory};
 use crate::storage::nbd::{Client, Context};
+use crate::storage::nbd_server;
 
 const MARKER: &str = "decant-seeding";
 
@@ -51,7 +52,8 @@ pub(super) struct Tap {
     qemu: Process,
     directory: PathBuf,
     pub nodes: Vec<Node>,
-    /// `None` once the seeding has ended. Held over each call, so that nothing is added after that.
+    /// `None` once the seeding has ended. Held over each call, so that nothing is added after that, and over
+    /// each handshake, so that the server is never stopped in one.
     session: Mutex<Option<Session>>,
 }
 
@@ -123,10 +125,12 @@ impl Tap {
         self.qmp(&mut session, "block-dirty-bitmap-merge", merge)?;
         let export = json!({ "type": "nbd", "id": id, "name": id, "node-name": node.name, "bitmaps": [COPY] });
         self.qmp(&mut session, "block-export-add", export)?;
+        let context = Context::Dirty(COPY);
+        let mut client = self.open(&session, &id, Some(context))?;
         drop(session);
 
-        let context = Context::Dirty(COPY);
-        let dirty = self.open(&id, Some(context))?.extents(context, 0..node.bytes, usize::MAX)?;
+        let dirty = client.extents(context, 0..node.bytes, usize::MAX)?;
+        drop(client);
         let mut session = self.session()?;
         self.qmp(&mut session, "block-export-del", json!({ "id": id, "mode": "hard" }))?;
         remove_bitmap(&mut session.monitor, &self.domain, &node.name, COPY)?;
@@ -135,18 +139,19 @@ impl Tap {
 
     /// Connects to a disk's export, and starts the server for that if need be.
     pub fn connect(&self, disk: usize, context: Option<Context<'_>>) -> Result<Client, SeedError> {
-        self.serve(&mut *self.session()?)?;
-        let client = self.open(&export_name(disk), context)?;
+        let mut session = self.session()?;
+        self.serve(&mut session)?;
+        let client = self.open(&session, &export_name(disk), context)?;
         (client.bytes == self.nodes[disk].bytes).then_some(client).ok_or(SeedError::Resized)
     }
 
     /// Stops the server until it is next needed. Its exports keep the disks from being resized or detached.
     pub fn rest(&self) -> Result<(), SeedError> {
         let mut session = self.session()?;
-        match std::mem::take(&mut session.is_serving) {
-            true => self.qmp(&mut session, "nbd-server-stop", json!({})),
-            false => Ok(()),
+        if std::mem::take(&mut session.is_serving) {
+            nbd_server::stop(&mut session.monitor, &self.domain, &self.directory.join(SOCKET))?;
         }
+        Ok(())
     }
 
     /// Ends a seeding that has removed its bitmaps.
@@ -186,7 +191,12 @@ impl Tap {
         })
     }
 
-    fn open(&self, export: &str, context: Option<Context<'_>>) -> io::Result<Client> {
+    fn open(
+        &self,
+        _held: &Session,
+        export: &str,
+        context: Option<Context<'_>>,
+    ) -> io::Result<Client> {
         let socket = connect_to(&self.directory.join(SOCKET), self.qemu.pid())?;
         socket.set_read_timeout(Some(REQUEST_TIMEOUT))?;
         Client::open(socket, export, context)
@@ -238,11 +248,8 @@ pub(super) fn sweep(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         nodes => nodes?,
     };
-    if directory.join(SOCKET).exists() {
-        match monitor.qmp(domain, "nbd-server-stop", json!({})) {
-            Ok(_) | Err(Error::Monitor(_)) => _ = fs::remove_file(directory.join(SOCKET)),
-            Err(error) => return Err(error.into()),
-        }
+    if nbd_server::is_at(&directory.join(SOCKET)) {
+        nbd_server::stop(monitor, domain, &directory.join(SOCKET))?;
     }
     for node in nodes.lines() {
         for name in [Slot::A.name(), Slot::B.name(), COPY] {
