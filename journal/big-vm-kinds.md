@@ -26,13 +26,16 @@ With the daemon limited to 50 requests a second, the first move left the guest w
 
 | option | why not, or why |
 | --- | --- |
-| Fail the move if a request is in flight | A busy disk would never move. It is what QEMU's stream gets, which has sent its last page by then. |
+| Fail the move if a request is in flight | A busy disk would never move. QEMU's stream had this at first, and failed about every second move of the lab's disk (VU3). |
 | Stop the vCPUs first, and let the queues drain | QEMU has no command for that. A hook in the log's library would need two more of its internals, and pointers that a device's reset makes stale. |
 | Keep the backend's log open, and read it after the requests have ended | It must be opened before a tenant's suspend, which can come at any time, and is replaced whenever a device restarts. |
 | **Wait, and follow the late requests' descriptors** | Needs nothing before the pause. QEMU has noted both indexes as it stopped the queue, and the paused guest cannot change a descriptor. |
 
 The walk knows only split rings at physical addresses, so `packed='on'` and `iommu='on'` stay with the stream, unchecked. No backend that we know to answer early offers either.
 A late request has no way to interrupt the guest, so the agents signal QEMU's eventfds after the resume, as [for an I/O thread](bug-k20-io-thread-hangs.md).
+
+QEMU's stream has sent its last page by then. So the source follows the same descriptors, and puts those bytes before the handover's state. The destination writes them into its QEMU before the commit, as it does the flash, so they are right whoever resumes the guest.
+To dirty those pages in QEMU's log would be simpler, but libvirt lets QEMU go on from its pause with no hook between. A virtiofsd's late request still fails the move: the stream has saved that daemon's own state, which the request may change.
 
 ### Backends that die or hang
 

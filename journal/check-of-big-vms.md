@@ -53,5 +53,6 @@ A reading of `start_blocker::undefine` found no moment at which a blocked domain
 
 ## Found by the whole suite
 
-The test of a planted miss ends with a move by QEMU's stream, which is refused if the vhost-user disk has a request at the pause. Of 14 runs side by side, about half met that at least once, so such a disk is hard to move by the stream while it is in use.
+The test of a planted miss ends with a move by QEMU's stream, which was refused if the vhost-user disk had a request at the pause. Of 14 runs side by side, about half met that at least once, so such a disk was hard to move by the stream while it was in use (VU3). [Its late writes now follow](big-vm-kinds.md#late-requests).
 With a card in the disk's place, the move was refused for another cause, in the one run that was made: the destination's backend was not connected at the resume, half a second after the move's start. We guess that DPDK had yet to dial again. The guest stayed.
+The destination now waits 2 s for that. The guess is unproven: nine moves of a card by the stream, six of them right after a cancelled one, did not meet it even without the wait.

@@ -13,6 +13,8 @@ pub struct ServedDevice {
     pub alias: Option<String>,
     /// Whether it is a network card.
     pub is_card: bool,
+    /// Whether it is a disk.
+    pub is_disk: bool,
     /// Whether its queues are split rings, at addresses that no IOMMU translates.
     pub has_plain_rings: bool,
 }
@@ -39,6 +41,7 @@ impl DomainXml<'_> {
             ServedDevice {
                 alias: of("alias", "name").map(String::from),
                 is_card: is_named(device, "interface"),
+                is_disk: is_named(device, "disk"),
                 has_plain_rings: ["packed", "iommu"]
                     .iter()
                     .all(|name| of("driver", name) != Some("on")),

@@ -71,6 +71,14 @@ pub fn find_small_block(
     Ok(block.region)
 }
 
+/// The blocks of any kind, by the names that they have in QEMU's stream.
+pub fn find_all_blocks(connection: &mut Connection, domain: &Domain) -> Result<Vec<Region>, Error> {
+    let mut blocks = query_table(connection, domain)?;
+    fill_in_addresses(domain, blocks.iter_mut())
+        .map_err(|error| Error::Monitor(format!("its RAM blocks cannot be found: {error}")))?;
+    Ok(blocks.into_iter().map(|block| block.region).collect())
+}
+
 fn query_table(connection: &mut Connection, domain: &Domain) -> Result<Vec<Block>, Error> {
     let reply = connection.qmp(domain, "x-query-ramblock", json!({}))?;
     let table = reply["human-readable-text"].as_str().and_then(parse_table);

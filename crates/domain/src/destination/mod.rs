@@ -30,6 +30,7 @@ use decant_vmm::{Attachment, Error, Invitation, PostMortem, Service, Throttle, V
 use parking_lot::Mutex;
 
 use self::define::Definer;
+use crate::carrier::backends::late_writes::LateWrites;
 use crate::carrier::flash;
 use crate::carrier::loader::Loader;
 use crate::carrier::protection::Protection;
@@ -210,7 +211,10 @@ impl Vmm for Arrival {
         Err(Error::failed("save its state", "it is a destination"))
     }
 
-    fn load(&self, state: &[u8]) -> Result<(), Error> {
+    fn load(&self, mut state: &[u8]) -> Result<(), Error> {
+        let late = self.copy.is_streamed().then(|| LateWrites::take_from(&mut state)).transpose();
+        let late =
+            late.map_err(|error| Error::failed("load the state", error))?.unwrap_or_default();
         let (libvirt, thread) =
             (self.copy.libvirt.clone(), std::thread::Builder::new().name("start-helpers".into()));
         *self.helpers.lock() =
@@ -246,6 +250,7 @@ impl Vmm for Arrival {
                     // Its notes name leases and switch ports, and Finish can do without them.
                     *cookie = self.copy.libvirt.trusts_sources().then(|| notes.into());
                     let chips = self.flash().map_err(io::Error::other)?;
+                    late.load(self.copy.attachment().pid)?;
                     flash::load(self.copy.attachment().pid, &chips, sent)
                 }
             };

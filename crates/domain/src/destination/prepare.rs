@@ -13,6 +13,7 @@ use decant_vmm::{Error, Invitation, Process, Region, Service};
 
 use super::admission::{Admitted, admit, cannot_carry, failed};
 use super::{Arrival, Carrier, Waiting, seal, with_last_words};
+use crate::carrier::backends::late_writes;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::loader::Loader;
 use crate::carrier::preload::RamFiles;
@@ -105,7 +106,10 @@ impl Arrival {
                 let (Invitation { cookie }, is_sealed) =
                     prepared.map_err(|error| switch.explain(failed(error)))?;
                 let cookie = state_copies::with_word_on_store(domain.uuid, &cookie);
-                (Some(Invitation { cookie: flash::welcome(&cookie) }), is_sealed)
+                (
+                    Some(Invitation { cookie: flash::welcome(&late_writes::welcome(&cookie)) }),
+                    is_sealed,
+                )
             }
             None => {
                 // Vetting has found it among `emulators`.

@@ -387,7 +387,7 @@ impl Runner<'_> {
             proven.check_nodes(connection, domain, pid)?;
         }
         if let Some(xml) = &arrival.definer.belongings.prepared_xml {
-            backends::check_connected(connection, domain, xml)?;
+            backends::await_connected(connection, domain, xml)?;
         }
         if copy.stays_paused() {
             copy.activate(connection)?;

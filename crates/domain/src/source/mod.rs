@@ -8,6 +8,8 @@ mod monitor;
 mod runner;
 mod stream;
 
+use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -27,7 +29,8 @@ use serde_json::{Value, json};
 
 use self::runner::{Caller, Runner, Trouble};
 use self::stream::Sending;
-use crate::carrier::backends::{self, Backends};
+use crate::carrier::backends::{self, Backends, late_writes};
+use crate::carrier::layout::find_all_blocks;
 use crate::carrier::qemu;
 use crate::carrier::qemu_log::QemuLog;
 use crate::carrier::saver::Saver;
@@ -62,6 +65,8 @@ pub struct Departure {
     watch: Option<Arc<Watch>>,
     /// Whether the pause has found a reboot pending.
     carries_reboot: AtomicBool,
+    /// Whether the destination of its stream takes [`late_writes`].
+    sends_late_writes: AtomicBool,
     /// For calls during precopy, which may wait for a disk and must not hold up the job's.
     monitor: Mutex<Option<Connection>>,
     /// `None` once the move has ended, and in a later agent.
@@ -126,6 +131,7 @@ impl Departure {
             job: None.into(),
             watch: None,
             carries_reboot: false.into(),
+            sends_late_writes: false.into(),
             monitor: None.into(),
             saver: None.into(),
             log: None,
@@ -198,10 +204,9 @@ impl Departure {
             None => self.sending()?.state.lock().take().ok_or(Refusal::JobEnded)?,
         };
         // One that was paused before its move has no request that the stream could miss.
-        if is_streamed && !self.copy.record().stays_paused {
-            let checked = self.backends.check_streamed(&mut backends::monitor(job, domain));
-            checked.map_err(|error| self.copy.blame(ACTION, error))?;
-        }
+        let late = (is_streamed && !self.copy.record().stays_paused)
+            .then(|| self.collect_late_writes(job, qemu.pid()));
+        let late = late.transpose().map_err(|error| self.copy.blame(ACTION, error))?.flatten();
         let note = (!self.sampler.is_empty()).then(|| self.sampler.take(job, (domain, qemu)));
         let note = note.transpose().map_err(|error| self.copy.blame(ACTION, error))?;
         // The job cannot keep anyone from writing to a file of which the destination has a copy.
@@ -215,7 +220,25 @@ impl Departure {
         let state = if is_suspended { suspension::mark(&stream, is_streamed) } else { stream };
         let reboot = self.carries_reboot.load(Ordering::Relaxed).then_some(reboot::NOTE);
         let notes = String::from_iter(reboot.into_iter().chain(note.as_deref()));
-        Ok(if notes.is_empty() { state } else { samples::with_note(&state, &notes, is_streamed) })
+        let state =
+            if notes.is_empty() { state } else { samples::with_note(&state, &notes, is_streamed) };
+        Ok(match late {
+            Some(late) => [late, state].concat(),
+            None => state,
+        })
+    }
+
+    /// After QEMU's stream: what the backends have written since, if anything.
+    fn collect_late_writes(&self, job: &mut Connection, pid: i32) -> io::Result<Option<Vec<u8>>> {
+        let (domain, can_send) =
+            (&self.copy.domain, self.sends_late_writes.load(Ordering::Relaxed));
+        let written =
+            self.backends.settle_streamed(&mut backends::monitor(job, domain), pid, can_send)?;
+        if written.is_empty() || Sabotage::LateRequestsIgnored.is_on() {
+            return Ok(None);
+        }
+        let blocks = find_all_blocks(job, domain).map_err(io::Error::other)?;
+        late_writes::pack(&File::open(format!("/proc/{pid}/mem"))?, &blocks, &written).map(Some)
     }
 
     fn qmp(&self, action: &'static str, command: &str, arguments: Value) -> Result<Value, Error> {
@@ -238,7 +261,7 @@ impl Departure {
     fn with_backends<T: Default>(
         &self,
         action: &'static str,
-        act: impl FnOnce(&Backends, &mut backends::Qmp<'_>, i32) -> std::io::Result<T>,
+        act: impl FnOnce(&Backends, &mut backends::Qmp<'_>, i32) -> io::Result<T>,
     ) -> Result<T, Error> {
         if self.backends.is_empty() {
             return Ok(T::default());
@@ -470,6 +493,8 @@ impl Mover for Departure {
 
 impl StreamSender for Departure {
     fn send(&self, invitation: &Invitation) -> Result<Sent, Error> {
+        self.sends_late_writes
+            .store(late_writes::is_welcome(&invitation.cookie), Ordering::Relaxed);
         let mut runner = Runner::new(self);
         runner.invitation = Some(invitation);
         runner.attempt(Goal::Send).map(|()| runner.sent.expect("the machine collects it last"))

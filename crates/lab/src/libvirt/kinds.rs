@@ -179,7 +179,7 @@ impl Outcome {
         }
         // So that the suspend finds a request in flight.
         if kind == Kind::VhostUserDisk {
-            guest.domain.slow_requests(rig, "a", Some(1))?;
+            guest.domain.slow_requests(rig, "a", 1)?;
         }
         self.follow(rig, guest, ("b", false), |this| {
             let Compared { migration, pages, wrong_pages } =

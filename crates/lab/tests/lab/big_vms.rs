@@ -150,26 +150,17 @@ impl Scene<'_> {
         self.guest.expect_on("b")
     }
 
-    /// The storage daemon is slowed until it is sure to have a request at the pause.
-    fn stay_under_qemus_stream(&mut self) -> Result<()> {
-        let (rig, name) = (self.rig, self.guest.domain.name.clone());
-        let mark = |how| rig.virsh("a", &format!("metadata {name} urn:decant:engine --live {how}"));
-        let await_carrier = |engine| {
-            rig.retry("the agent to see the mark", || {
-                let vms = rig.testbed.insist(async |api| api.vms().await)?;
-                ensure!(vms[0].spec.domain().is_some_and(|domain| domain.engine == Some(engine)));
-                Ok(())
-            })
-        };
-        mark("--key decant --set <engine>libvirt</engine>")?;
-        await_carrier(MigrationEngine::Libvirt)?;
-        let ended =
-            self.move_with(Point::Precopy, |domain, _| domain.slow_requests(rig, "a", Some(8)))?;
-        self.guest.domain.slow_requests(rig, "a", None)?;
-        assert_stayed(&ended, "had requests in flight");
-        mark("--remove")?;
-        await_carrier(MigrationEngine::Decant)?;
-        self.guest.expect_on("a")
+    /// From now on QEMU's stream carries the guest.
+    fn ask_for_stream(&self) -> Result<()> {
+        let (rig, name) = (self.rig, &self.guest.domain.name);
+        let mark = "urn:decant:engine --live --key decant --set <engine>libvirt</engine>";
+        rig.virsh("a", &format!("metadata {name} {mark}"))?;
+        rig.retry("the agent to see the mark", || {
+            let vms = rig.testbed.insist(async |api| api.vms().await)?;
+            let engine = vms[0].spec.domain().and_then(|domain| domain.engine);
+            ensure!(engine == Some(MigrationEngine::Libvirt));
+            Ok(())
+        })
     }
 
     fn outlive_its_backends_faults(&mut self) -> Result<()> {
@@ -188,9 +179,44 @@ fn assert_stayed(ended: &Migration, cause: &str) {
 
 #[test]
 fn a_guest_outlives_the_faults_of_its_disks_backend() {
+    with_scene(Kind::VhostUserDisk, |scene| scene.outlive_its_backends_faults());
+}
+
+/// The storage daemon is slowed until it nearly always has a request. A guest would wait for ever for one that was lost.
+#[test]
+fn qemus_stream_moves_a_disk_that_has_a_request_at_the_pause() {
     with_scene(Kind::VhostUserDisk, |scene| {
-        scene.stay_under_qemus_stream()?;
-        scene.outlive_its_backends_faults()
+        let rig = scene.rig;
+        scene.ask_for_stream()?;
+        scene.guest.domain.slow_requests(rig, "a", 4)?;
+        let ended = rig.await_end(rig.send(&scene.guest.domain.name, "b", Postcopy::Never)?)?;
+        assert_eq!(
+            (ended.phase, ended.engine),
+            (Phase::Completed, MigrationEngine::Libvirt),
+            "{ended:?}"
+        );
+        scene.guest.expect_on("b")
+    });
+}
+
+#[test]
+#[ignore = "`make big-vms` runs it"]
+fn qemus_stream_moves_a_port_of_dpdk() {
+    with_scene(Kind::VhostUserNet, |scene| {
+        let rig = scene.rig;
+        let cancel = |_: &Domain, id| {
+            Ok(rig.testbed.runtime.block_on(rig.testbed.api.cancel(id)).map(drop)?)
+        };
+        let cancelled = scene.move_with(Point::BeforeCommit, cancel)?;
+        ensure!(cancelled.phase == Phase::Cancelled, "{cancelled:?}");
+        scene.ask_for_stream()?;
+        let ended = rig.await_end(rig.send(&scene.guest.domain.name, "b", Postcopy::Never)?)?;
+        assert_eq!(
+            (ended.phase, ended.engine),
+            (Phase::Completed, MigrationEngine::Libvirt),
+            "{ended:?}"
+        );
+        scene.guest.expect_on("b")
     });
 }
 

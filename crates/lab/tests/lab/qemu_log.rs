@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::ensure;
-use decant_api::{Migration, MigrationEngine, Milestone, Phase, Postcopy, VmOutcome};
+use decant_api::{MigrationEngine, Milestone, Phase, Postcopy, VmOutcome};
 use decant_lab::libvirt::strikes::Trial;
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig, faults};
 use decant_lab::qemu::reached;
@@ -15,8 +15,6 @@ use crate::kinds::report_of;
 use crate::qemu::in_sandbox;
 use crate::sabotage::armed;
 use crate::support::{LAB, text};
-
-const STREAM_TRIES: usize = 20;
 
 fn assert_survive(kinds: &[Kind], seed: u64, moves: u64) {
     in_sandbox(|options| {
@@ -76,21 +74,7 @@ fn a_planted_miss_in_the_log_is_caught_and_the_domain_then_goes_by_qemus_stream(
         doctor.arg(host.state_dir.with_file_name("agent.toml"));
         has_cause(text(&host.enter(|| Ok(doctor.output()?))?))?;
 
-        // The stream must refuse a disk whose backend has a request at the pause, and this one is in use.
-        let has_met_request = |ended: &Migration| {
-            ended.failure.as_ref().is_some_and(|failure| {
-                failure.vm_outcome == VmOutcome::Stayed
-                    && failure.message.contains("had requests in flight at the pause")
-            })
-        };
-        let mut moved = rig.await_end(rig.send(&name, "b", Postcopy::Never)?)?;
-        for _ in 1..STREAM_TRIES {
-            if has_met_request(&moved) {
-                assert_eq!(moved.engine, MigrationEngine::Libvirt);
-                guest.expect_on("a")?;
-                moved = rig.await_end(rig.send(&name, "b", Postcopy::Never)?)?;
-            }
-        }
+        let moved = rig.await_end(rig.send(&name, "b", Postcopy::Never)?)?;
         assert_eq!(
             (moved.phase, moved.engine),
             (Phase::Completed, MigrationEngine::Libvirt),

@@ -8,7 +8,8 @@
 //! pause, and no log has that. The destination would never see it complete, or see it complete with stale data.
 //!
 //! So the source waits for late requests, and follows their descriptors to the pages that they wrote. QEMU's
-//! own stream has sent its last page by then, and so must fail if there was one.
+//! own stream has sent its last page by then, so a disk's [go with the state](late_writes). It has also sent
+//! virtiofsd's own state, which a late request may change, and so must fail if that had one.
 //!
 //! # A backend that is gone, or hangs
 //!
@@ -16,6 +17,7 @@
 //! its link down for good. So each must be connected at the pause, and on the destination at the resume.
 //! QEMU waits for a backend under its big lock, so the queues must be moving before anything is asked of one.
 
+pub mod late_writes;
 mod physical;
 mod ring;
 
@@ -43,6 +45,9 @@ const PAUSED_TIMEOUT: Duration = Duration::from_secs(2);
 
 const POLL: Duration = Duration::from_micros(500);
 
+/// Open vSwitch dials once a second.
+const REDIAL_POLL: Duration = Duration::from_millis(10);
+
 /// As in virtio's transports.
 const MAX_QUEUES: u16 = 1024;
 
@@ -63,6 +68,7 @@ pub struct Backends {
 struct Device {
     alias: String,
     is_card: bool,
+    is_disk: bool,
     has_plain_rings: bool,
 }
 
@@ -95,6 +101,13 @@ pub fn check_connected(connection: &mut Connection, domain: &Domain, xml: &str) 
     backends.check_connected(&mut monitor(connection, domain))
 }
 
+/// The same for a destination's paused guest, whose backend may be about to connect again.
+pub fn await_connected(connection: &mut Connection, domain: &Domain, xml: &str) -> io::Result<()> {
+    let backends =
+        Backends::query(connection, domain, &DomainXml::parse(xml).map_err(io::Error::other)?)?;
+    backends.await_connected(&mut monitor(connection, domain), Instant::now() + PAUSED_TIMEOUT)
+}
+
 /// For a destination's dry run: fails unless each socket is there to which QEMU would connect.
 pub fn check_listening(xml: &DomainXml<'_>) -> Result<(), String> {
     let is_there = |path: &str| fs::metadata(path).is_ok_and(|file| file.file_type().is_socket());
@@ -115,10 +128,10 @@ impl Backends {
         }
         let live = connection.xml_with_aliases(domain).map_err(io::Error::other)?;
         let live = DomainXml::parse(&live).map_err(io::Error::other)?;
-        let device = |ServedDevice { alias, is_card, has_plain_rings }| {
+        let device = |ServedDevice { alias, is_card, is_disk, has_plain_rings }| {
             let alias =
                 alias.ok_or_else(|| io::Error::other("a vhost-user device has no alias"))?;
-            Ok(Device { alias, is_card, has_plain_rings })
+            Ok(Device { alias, is_card, is_disk, has_plain_rings })
         };
         let devices = live.served_devices().map(device).collect::<io::Result<_>>()?;
         Ok(Self { devices, directories: live.served_directories().map(PathBuf::from).collect() })
@@ -139,9 +152,25 @@ impl Backends {
             let socket = sockets.as_array().into_iter().flatten().find(|it| it["label"] == *label);
             match socket.and_then(|socket| socket["filename"].as_str()) {
                 Some(peer) if !peer.starts_with("disconnected:") => Ok(()),
-                _ => Err(device.error("is not connected; start it")),
+                _ => Err(io::Error::new(
+                    io::ErrorKind::NotConnected,
+                    device.error("is not connected; start it"),
+                )),
             }
         })
+    }
+
+    fn await_connected(&self, qmp: &mut Qmp<'_>, deadline: Instant) -> io::Result<()> {
+        loop {
+            match self.check_connected(qmp) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::NotConnected && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(REDIAL_POLL);
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// For a guest that runs: fails unless each is connected, and completes the requests that it now has.
@@ -190,8 +219,34 @@ impl Backends {
     /// For a guest that is paused: waits until each has finished, and gives QEMU's addresses of all that
     /// the late requests have written.
     pub fn settle(&self, qmp: &mut Qmp<'_>, pid: i32) -> io::Result<Vec<Range<u64>>> {
-        let (late, deadline) = (self.find_late(qmp)?, Instant::now() + PAUSED_TIMEOUT);
-        let mut written = Vec::new();
+        self.find_late(qmp).and_then(|late| self.await_late(qmp, pid, late))
+    }
+
+    /// The same for one that QEMU's own stream has paused and sent. It fails for a late request that cannot
+    /// follow: any, unless its destination `takes_writes`.
+    pub fn settle_streamed(
+        &self,
+        qmp: &mut Qmp<'_>,
+        pid: i32,
+        takes_writes: bool,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let late = self.find_late(qmp)?;
+        match late.iter().find(|late| !(takes_writes && late.device.is_disk)) {
+            None => self.await_late(qmp, pid, late),
+            Some(Late { device, .. }) => Err(device.error(
+                "had requests in flight at the pause, which QEMU's stream would lose; move the \
+                 domain by decant's engine, or while that device is idle",
+            )),
+        }
+    }
+
+    fn await_late(
+        &self,
+        qmp: &mut Qmp<'_>,
+        pid: i32,
+        late: Vec<Late<'_>>,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let (mut written, deadline) = (Vec::new(), Instant::now() + PAUSED_TIMEOUT);
         if !late.is_empty() {
             let mut memory = Physical::query(qmp, pid)?;
             for Late { device, ring, completed, taken } in late {
@@ -205,18 +260,6 @@ impl Backends {
         // One that died as its queues stopped has left QEMU to guess their state.
         self.check_connected(qmp)?;
         self.write_out(deadline).map(|()| written)
-    }
-
-    /// For a guest that QEMU's own stream has paused and sent: fails if that may have missed a request.
-    pub fn check_streamed(&self, qmp: &mut Qmp<'_>) -> io::Result<()> {
-        if let Some(Late { device, .. }) = self.find_late(qmp)?.first() {
-            return Err(device.error(
-                "had requests in flight at the pause, which QEMU's stream would lose; move the \
-                 domain by decant's engine, or while that device is idle",
-            ));
-        }
-        self.check_connected(qmp)?;
-        self.write_out(Instant::now() + PAUSED_TIMEOUT)
     }
 
     /// A card's backend handles each packet whole, before it answers QEMU.
@@ -308,4 +351,24 @@ fn ring_of(status: &Value, [entries, descriptors, available, used]: [&str; 4]) -
 fn number<T: TryFrom<u64>>(status: &Value, key: &str) -> io::Result<T> {
     let number = status[key].as_u64().and_then(|number| number.try_into().ok());
     number.ok_or_else(|| io::Error::other(format!("QEMU does not tell a queue's `{key}`")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_destination_waits_for_a_backend_that_connects_again_but_only_until_its_deadline() {
+        let card =
+            Device { alias: "net0".into(), is_card: true, is_disk: false, has_plain_rings: true };
+        let backends = Backends { devices: vec![card], directories: Vec::new() };
+        let wait_for = |patience| {
+            let mut peers = ["disconnected:unix:/port", "unix:/port"].into_iter();
+            let mut qmp =
+                |_: &str, _| Ok(json!([{ "label": "charnet0", "filename": peers.next() }]));
+            backends.await_connected(&mut qmp, Instant::now() + patience)
+        };
+        wait_for(Duration::from_secs(3600)).unwrap();
+        assert!(wait_for(Duration::ZERO).unwrap_err().to_string().contains("is not connected"));
+    }
 }

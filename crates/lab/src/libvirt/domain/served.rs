@@ -105,9 +105,9 @@ impl Domain {
         Devices::of(self.kind).map_or(Ok(()), |devices| devices.await_use(rig, host, self))
     }
 
-    /// Has its storage daemon take so many seconds over each request, or with `None` go on as before.
-    pub fn slow_requests(&self, rig: &Rig, host: &str, seconds: Option<u64>) -> Result<()> {
-        let limits = json!({ "bps-total": seconds.map_or(0, |seconds| REQUEST_BYTES / seconds) });
+    /// Has its storage daemon serve only so many requests a second.
+    pub fn slow_requests(&self, rig: &Rig, host: &str, a_second: u64) -> Result<()> {
+        let limits = json!({ "bps-total": REQUEST_BYTES * a_second });
         let arguments = json!({ "path": "slow", "property": "limits", "value": limits });
         let connect = || Ok(UnixStream::connect(format!("{}.qmp", self.backend_socket()))?);
         let mut monitor = rig.testbed.host(host).enter(connect)?;
