@@ -9,6 +9,7 @@ use crate::message::Procedure;
 use crate::network_disks::NetworkImage;
 use crate::writer::Edits;
 use crate::xdr::{Decoder, Encoder};
+use crate::xml::has_io_thread;
 use crate::{Connection, Domain, DomainXml, Error};
 
 const GET_XML_DESC: Procedure = Procedure::remote(14);
@@ -86,20 +87,14 @@ impl IoThread {
         let serves_it = |controller: Node<'_, '_>| {
             controller.attribute("type") == attribute("target", "bus")
                 && (index.is_none() || controller.attribute("index") == index)
-                && Self::is_named_by(controller)
+                && has_io_thread(controller)
         };
-        match Self::is_named_by(disk) {
+        match has_io_thread(disk) {
             true => Some(Self::Own),
             false => {
                 children(disk.parent()?, "controller").any(serves_it).then_some(Self::Controller)
             }
         }
-    }
-
-    /// Whether a `<disk>` or a `<controller>` has one.
-    pub(crate) fn is_named_by(device: Node<'_, '_>) -> bool {
-        children(device, "driver")
-            .any(|it| it.has_attribute("iothread") || children(it, "iothreads").next().is_some())
     }
 }
 

@@ -66,7 +66,7 @@ impl<'a> DomainXml<'a> {
     /// Whether a disk or a disk controller is served by an I/O thread.
     pub fn has_device_with_io_thread(&self) -> bool {
         let mut devices = self.all("devices/disk").chain(self.all("devices/controller"));
-        devices.any(crate::disks::IoThread::is_named_by)
+        devices.any(has_io_thread)
     }
 
     /// Whether the guest keeps its free pages, though its RAM could give them up. Reporting frees nothing
@@ -305,6 +305,11 @@ pub(crate) fn parse_document<'a>(text: &'a str, root: &str) -> Result<Document<'
 }
 
 /// Whether `node` is the element `name`, in no namespace unless that begins with `qemu:`.
+pub(crate) fn has_io_thread(device: Node<'_, '_>) -> bool {
+    child(device, "driver")
+        .is_some_and(|it| it.has_attribute("iothread") || child(it, "iothreads").is_some())
+}
+
 pub(crate) fn is_named(node: Node<'_, '_>, name: &str) -> bool {
     let (namespace, name) =
         name.strip_prefix("qemu:").map_or((None, name), |name| (Some(QEMU_NAMESPACE), name));
