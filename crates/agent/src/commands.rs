@@ -221,7 +221,8 @@ impl Agent {
         let engine_refusals = self.engines.lock().refusals();
         let mut facts = self.facts.lock().clone();
         if let Some(why) = self.strangers.drain_blocker().filter(|_| host.knows_domains()) {
-            facts.definitions.get_or_insert_default().drain_blocker.get_or_insert(why);
+            let definitions = facts.definitions.get_or_insert_default();
+            (definitions.drain_blocker, definitions.suspended) = (Some(why), Vec::new());
         }
         let listed = self.verdicts.lock().clone();
         let untidy = listed.untidy(&host.inventory).map(|open| open.id).collect();

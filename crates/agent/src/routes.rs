@@ -9,8 +9,8 @@ use axum::response::Response;
 use axum::{Extension, Router};
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, FailedCheck, GrantedDisks, IncomingDisks, IncomingDomain,
-    Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve, SourceLost, StreamPort, Tidy,
-    Watermark,
+    Needs, Offered, Outgoing, Pace, RefuseStarts, Rehearsal, Report, Resolve, SourceLost,
+    StreamPort, Tidy, Watermark,
 };
 use decant_api::cleaning::{DiskLineage, RemoveOldDisk};
 use decant_api::disks::{ComparedFiles, Finding, Image};
@@ -157,8 +157,15 @@ async fn resolve(
     access.run(move |agent| agent.resolve(&name, resolve)).await.map(drop)
 }
 
-async fn refuse_starts(access: Access) -> Result<(), ErrorResponse> {
-    access.run(Agent::refuse_starts).await.map(drop)
+async fn refuse_starts(
+    access: Access,
+    known: Option<Json<RefuseStarts>>,
+) -> Result<(), ErrorResponse> {
+    let known = known.map(|Json(known)| known).unwrap_or_default();
+    access
+        .run(move |agent| agent.refuse_starts(|id| known.locked_servers.contains(id)))
+        .await
+        .map(drop)
 }
 
 async fn allow_starts(Access(agent): Access) {

@@ -173,13 +173,27 @@ pub struct Definitions {
     /// Why one that does not run, or storage that it serves, keeps the host from being drained, and what to do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drain_blocker: Option<String>,
+    /// The IDs of Nova's suspended servers, if they are all that `drain_blocker` is about.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended: Vec<String>,
 }
+
+/// What a controller knows as it has a host refuse starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefuseStarts {
+    /// The IDs of the suspended servers that Nova will not resume, since they are locked for the drain.
+    pub locked_servers: Vec<String>,
+}
+
+/// The reason with which an operator locks a suspended server in Nova, to leave it on a drained host.
+pub const LOCK_REASON: &str = "decant";
 
 /// Why Nova's suspended `servers` keep their host from being drained.
 pub fn why_suspended(servers: &str) -> String {
     format!(
         "a server is suspended there, and Nova would delete its saved RAM if a drained host refused \
-         its resume; say `openstack server resume {servers}`, and the drain moves it"
+         its resume; say `openstack server resume {servers}`, and the drain moves it, or with \
+         [openstack], `openstack server lock --reason {LOCK_REASON} {servers}`, and it stays suspended"
     )
 }
 

@@ -156,7 +156,9 @@ impl Agent {
 
     /// Fails unless the host reports each of its domains, which a boot in mid-patch may have started, and
     /// moves none or was drained before. libvirt lists one that is starting before it asks the hook.
-    pub fn refuse_starts(&self) -> Result<(), Problem> {
+    ///
+    /// Each suspended server must be one that Nova `will_not_resume`.
+    pub fn refuse_starts(&self, will_not_resume: impl Fn(&String) -> bool) -> Result<(), Problem> {
         let mut connection = self.libvirt()?.connect().map_err(internal)?;
         let was_drained = self.start_lock.was_drained() == Some(true);
         let is_at_rest = |it: &Entry| it.has_failed() || it.state == CopyState::Running;
@@ -170,7 +172,9 @@ impl Agent {
                 return Err(Problem::new(ProblemKind::Conflict, "it is not empty"));
             }
             let inactive = connection.inactive_domains().map_err(internal)?;
-            let blocker = suspended::drain_blocker(&mut connection, &inactive).map_err(internal)?;
+            let mut servers = suspended::servers(&mut connection, &inactive).map_err(internal)?;
+            servers.retain(|id| !will_not_resume(id));
+            let blocker = suspended::drain_blocker(&servers);
             self.strangers.look_at_storage_clients();
             let blocker = blocker.or_else(|| self.strangers.drain_blocker());
             blocker.map_or(Ok(()), |why| Err(Problem::new(ProblemKind::Conflict, why)))

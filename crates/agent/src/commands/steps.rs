@@ -55,7 +55,9 @@ impl Agent {
     /// The controller's word is not enough: it may be of another boot, or from an old store.
     fn check_may_reboot(&self) -> Result<(), Problem> {
         if self.config.vmm.libvirt.is_some() {
-            self.refuse_starts()?;
+            // The controller has answered for the suspended servers, as it had this host drained.
+            let was_drained = self.start_lock.was_drained() == Some(true);
+            self.refuse_starts(|_| was_drained)?;
         }
         let report = self.report();
         let why = match report.vms.iter().find(|vm| vm.state != VmState::Failed) {

@@ -222,7 +222,7 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
         Vec::from_iter(BTreeSet::from_iter(domains.into_iter().map(|it| it.name)))
     };
     let inactive = libvirt.inactive_domains().ok()?;
-    let drain_blocker = crate::suspended::drain_blocker(libvirt, &inactive).ok()?;
+    let suspended = crate::suspended::servers(libvirt, &inactive).ok()?;
     let crashed = inactive.iter().filter(|domain| libvirt.has_crashed(domain).unwrap_or(false));
     let crashed = names(crashed.cloned().collect());
     let mut shut_off = names(inactive);
@@ -231,7 +231,8 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
         shut_off,
         crashed,
         transient: names(libvirt.transient_domains().ok()?),
-        drain_blocker,
+        drain_blocker: crate::suspended::drain_blocker(&suspended),
+        suspended,
     })
 }
 

@@ -73,17 +73,19 @@ impl Leader {
         self.update(|fleet| fleet.handle_survey(&survey, servers));
     }
 
-    /// For a dry run: the blockers that only a list of a compute host's servers shows.
-    pub(super) async fn parked_servers(&self, name: &str) -> Vec<Blocker> {
+    /// For a dry run: amends the `blockers` by what only a list of a compute host's servers shows.
+    pub(super) async fn add_parked(&self, name: &str, blockers: &mut Vec<Blocker>) {
         let Some((nova, host)) = self.setup.nova.as_ref().zip(self.read(|it| it.nova_host(name)))
         else {
-            return Vec::new();
+            return;
         };
-        let reasons = match nova.servers_at(&host, &[]).await {
-            Ok(servers) => servers.iter().filter_map(|it| it.why_parked(&host)).collect(),
-            Err(error) => vec![error.to_string()],
-        };
-        reasons.into_iter().map(|reason| Blocker { vm: None, reason }).collect()
+        match nova.servers_at(&host, &[]).await {
+            Ok(servers) => self.read(|fleet| fleet.add_parked(name, &servers, blockers)),
+            Err(error) => {
+                let blocker = Some(Blocker { vm: None, reason: error.to_string() });
+                blockers.extend(blocker.filter(|blocker| !blockers.contains(blocker)));
+            }
+        }
     }
 
     /// Follows the servers that Nova has lately begun to migrate as this term begins, until none is left.

@@ -68,7 +68,9 @@ impl Leader {
             Order::Repair { ref host, ref repair } => {
                 let outcome = self.command(host, async |agent| match repair {
                     Repair::Tidy(id, tidy) => agent.tidy(*id, tidy).await,
-                    Repair::RefuseStarts(true) => agent.refuse_starts().await,
+                    Repair::RefuseStarts(true) => {
+                        agent.refuse_starts(&self.read(|fleet| fleet.refuse_starts_on(host))).await
+                    }
                     Repair::RefuseStarts(false) => agent.allow_starts().await,
                     Repair::ShutDown(uuid) => agent.shut_down_domain(uuid).await,
                     Repair::Start(uuid) => agent.start_domain(uuid).await,

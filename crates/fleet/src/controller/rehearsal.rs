@@ -86,9 +86,7 @@ impl Leader {
             if inquiry.finds_refusals_of(&mut plan.moves).await {
                 continue;
             }
-            let parked = self.parked_servers(host).await.into_iter();
-            let parked = Vec::from_iter(parked.filter(|it| !plan.blockers.contains(it)));
-            plan.blockers.extend(parked);
+            self.add_parked(host, &mut plan.blockers).await;
             return Ok(DrainPlan { refusals: inquiry.into_refusals(), ..plan });
         }
     }

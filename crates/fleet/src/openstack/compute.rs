@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use decant_api::agent::LOCK_REASON;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -13,6 +14,8 @@ use super::{Config, Error};
 use crate::state::{DISABLED_REASON, LiveMigration, NotMoved, NovaServer, NovaService, Switch};
 
 const COMPUTE: (&str, &str) = ("binary", "nova-compute");
+/// The first that shows why a server is locked. It came with Nova 20.
+const WITH_LOCK_REASON: &str = "compute 2.73";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one server is polled, before its move is left to the surveys of its host.
 const FOLLOW_TIMEOUT: Duration = Duration::from_secs(600);
@@ -171,8 +174,11 @@ impl Nova {
         }
         let query = [("all_tenants", "1"), ("host", host)];
         for listed in self.pages(&["servers", "detail"], &query, ["servers", "id"]).await? {
-            let server = server(&listed)?;
+            let mut server = server(&listed)?;
             if server.host == host && servers.iter().all(|known| known.id != server.id) {
+                server.is_left = server.status == "SUSPENDED"
+                    && listed["locked"] == true
+                    && self.is_locked_for_drain(&server.id).await?;
                 servers.push(server);
             }
         }
@@ -181,6 +187,14 @@ impl Nova {
             return Err(Error::Unusable { service: "Nova", cause });
         }
         Ok(servers)
+    }
+
+    /// An owner may lock a server too, and unlock it at any time. Nova shows only why it is locked, not by whom.
+    async fn is_locked_for_drain(&self, id: &str) -> Result<bool, Error> {
+        match self.0.call_as(WITH_LOCK_REASON, Method::GET, (&["servers", id], &[]), None).await {
+            Err(error) if matches!(error.status(), Some(404 | 406)) => Ok(false),
+            answer => Ok(answer?["server"]["locked_reason"] == LOCK_REASON),
+        }
     }
 
     /// Every page of the list `key`, whose items are known by their `id_key`.
@@ -344,6 +358,7 @@ fn server(it: &Value) -> Result<NovaServer, Error> {
             host: text(it.get("OS-EXT-SRV-ATTR:host")?).unwrap_or_default(),
             status: text(&it["status"])?,
             task: text(it.get("OS-EXT-STS:task_state")?),
+            is_left: false,
         })
     };
     let cause = "it does not show where servers are; give decant's user the `admin` role";

@@ -60,6 +60,17 @@ impl Session {
         query: &[(&str, &str)],
         body: Option<Value>,
     ) -> Result<Value, Error> {
+        self.call_as(MICROVERSION, method, (path, query), body).await
+    }
+
+    /// The same, with another `microversion`. A Nova that lacks it refuses with 406.
+    pub async fn call_as(
+        &self,
+        microversion: &str,
+        method: Method,
+        (path, query): (&[&str], &[(&str, &str)]),
+        body: Option<Value>,
+    ) -> Result<Value, Error> {
         let request = |login: &Login| {
             let mut url = below(&login.nova, path);
             if !query.is_empty() {
@@ -67,7 +78,7 @@ impl Session {
             }
             let request = (login.http.request(method.clone(), url))
                 .header("X-Auth-Token", login.token.clone())
-                .header("OpenStack-API-Version", MICROVERSION);
+                .header("OpenStack-API-Version", microversion);
             body.iter().fold(request, RequestBuilder::json)
         };
         let mut login = self.login().await?;

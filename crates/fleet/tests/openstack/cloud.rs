@@ -65,6 +65,8 @@ pub struct Cloud {
     pub are_records_old: bool,
     /// How many servers the lists have had.
     pub listed_servers: usize,
+    /// Why every server is locked, if they are.
+    pub locked_reason: Option<&'static str>,
     pub logins: usize,
     /// Raising this expires every token.
     pub token: usize,
@@ -134,6 +136,7 @@ impl Cloud {
         json!({
             "id": id,
             "status": if moving_to.is_some() { "MIGRATING" } else { status },
+            "locked": self.locked_reason.is_some(),
             "updated": self.are_records_old.then_some("2020-01-01T00:00:00Z"),
             "OS-EXT-SRV-ATTR:host": (!host.is_empty()).then(|| format!("{host}.example")),
             "OS-EXT-STS:task_state": moving_to.as_ref().map(|_| "migrating"),
@@ -293,6 +296,9 @@ async fn answer(
             ["v3", "auth", "tokens"] => cloud.log_in(&body),
             _ if headers["X-Auth-Token"] != cloud.token.to_string() => {
                 refusal(401, "It has expired.")
+            }
+            ["v2.1", "servers", _] if headers["OpenStack-API-Version"] == "compute 2.73" => {
+                Json(json!({ "server": { "locked_reason": cloud.locked_reason } })).into_response()
             }
             ["v2.1", ref path @ ..] => cloud.nova(method.as_str(), path, &query, &body),
             _ => refusal(404, "It is another endpoint."),

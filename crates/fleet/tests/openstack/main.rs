@@ -429,3 +429,18 @@ async fn only_a_keystone_that_cacert_vouches_for_gets_the_password() {
     fs::write(directory.path().join("ca.pem"), own.cert.pem()).unwrap();
     assert_eq!(nova.services().await.unwrap().len(), 3);
 }
+
+#[tokio::test]
+async fn only_a_lock_with_decants_reason_leaves_a_suspended_server_on_its_host() {
+    let (cloud, nova, _directory) = client().await;
+    cloud.lock().servers.values_mut().for_each(|server| server.status = "SUSPENDED");
+    for (reason, is_left) in [(None, false), (Some("do not delete"), false), (Some("decant"), true)]
+    {
+        cloud.lock().locked_reason = reason;
+        let servers = nova.servers_at("a.example", &[]).await.unwrap();
+        assert!(!servers.is_empty());
+        for server in servers {
+            assert_eq!(server.why_parked("a.example").is_none(), is_left, "{reason:?}");
+        }
+    }
+}

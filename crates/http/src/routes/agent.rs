@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use decant_api::agent::{
     Accepted, Arrival, Attempt, Consent, Delta, FailedCheck, FencingToken, GrantedDisks,
-    IncomingDisks, IncomingDomain, Needs, Offered, Outgoing, Pace, Rehearsal, Report, Resolve,
-    SourceLost, StreamPort, Tidy, Watermark,
+    IncomingDisks, IncomingDomain, Needs, Offered, Outgoing, Pace, RefuseStarts, Rehearsal, Report,
+    Resolve, SourceLost, StreamPort, Tidy, Watermark,
 };
 use decant_api::cleaning::{DiskLineage, RemoveOldDisk, SetAsideFile};
 use decant_api::disks::{ComparedFiles, Finding, Image};
@@ -75,7 +75,8 @@ routes! {
         fn console(name: &str, from: u64) gives Console;
 
     /// Have libvirt refuse to start domains on this host, which must be empty
-    REFUSE_STARTS = POST "/v2/drained" as CONTROLLER_COMMAND, fn refuse_starts() gives_nothing;
+    REFUSE_STARTS = POST "/v2/drained" as CONTROLLER_COMMAND,
+        fn refuse_starts(; takes RefuseStarts) gives_nothing;
     /// Let it start them again
     ALLOW_STARTS = DELETE "/v2/drained" as CONTROLLER_COMMAND, fn allow_starts() gives_nothing;
     /// Ask the guest of a persistent domain to shut down, as `virsh shutdown` does

@@ -1,5 +1,6 @@
 //! `decant-lab openstack drains`: one command drains a compute host, and another rolls through both.
-//! The controller is killed in the middle of each. Then Nova's scheduler refuses a drain.
+//! The controller is killed in the middle of each. Then Nova's scheduler refuses a drain, and last a host
+//! is drained under suspended servers.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -48,7 +49,44 @@ fn drain_and_roll(cloud: &Cloud, report: &mut Report) -> Result<()> {
         report.count(&it);
     }
     refuse(cloud, &mut servers)?;
-    servers.into_iter().try_for_each(|server| server.finish().map(|tally| report.add(tally)))
+    let home = servers[0].host;
+    let names = Vec::from_iter(servers.iter().map(|it| (it.id.clone(), it.domain.clone())));
+    servers.into_iter().try_for_each(|server| server.finish().map(|tally| report.add(tally)))?;
+    leave_suspended(cloud, home, &names)
+}
+
+/// `servers` has the ID and the domain of each server on the host `home`.
+fn leave_suspended(cloud: &Cloud, home: &str, servers: &[(String, String)]) -> Result<()> {
+    let ids = Vec::from_iter(servers.iter().map(|(id, _)| id.as_str()));
+    let order = |verb: &str, status: &str| {
+        cloud.openstack(&format!("server {verb} {}", ids.join(" ")))?;
+        ids.iter().try_for_each(|id| {
+            cloud.retry(&format!("{id} to be {status}"), || {
+                let server = cloud.nova(&format!("servers/{id}"))?["server"].take();
+                let is_idle = server["OS-EXT-STS:task_state"].is_null();
+                ensure!(server["status"] == status && is_idle, "{server}");
+                Ok(())
+            })
+        })
+    };
+    order("suspend", "SUSPENDED").and_then(|()| order("lock", "SUSPENDED"))?;
+    let (is_drained, output) = try_decant(cloud, &format!("host drain {home}"))?;
+    progress(&output);
+    ensure!(!is_drained && output.contains("--reason decant"), "the drain says {output}");
+    decant(cloud, &format!("host uncordon {home}"))?;
+
+    // Nova ignores a second lock from the server's own project.
+    order("unlock", "SUSPENDED").and_then(|()| order("lock --reason decant", "SUSPENDED"))?;
+    progress(decant(cloud, &format!("host drain {home} --dry-run"))?);
+    progress(decant(cloud, &format!("host drain {home} --wait-blocked --timeout 2m"))?);
+    decant(cloud, &format!("host uncordon {home}"))?;
+    cloud.await_computes()?;
+    order("unlock", "SUSPENDED").and_then(|()| order("resume", "ACTIVE"))?;
+    servers.iter().try_for_each(|(_, domain)| {
+        let state = cloud.rig.virsh(home, &format!("domstate --reason {domain}"))?;
+        ensure!(state.contains("restored"), "{domain} is {state}");
+        Ok(())
+    })
 }
 
 fn drain(cloud: &Cloud, servers: &mut [Server]) -> Result<()> {

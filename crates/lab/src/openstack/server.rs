@@ -19,7 +19,7 @@ const REPORT_PORT: u16 = 23;
 /// A running server, whose guest checks its memory, its disk and a TCP connection.
 pub struct Server<'a> {
     cloud: &'a Cloud,
-    id: String,
+    pub id: String,
     port: String,
     /// Its name in libvirt.
     pub domain: String,

@@ -59,6 +59,8 @@ pub struct NovaServer {
     pub status: String,
     /// What Nova is doing to it.
     pub task: Option<String>,
+    /// Whether it is suspended, and locked with the reason by which an operator leaves it on a drained host.
+    pub is_left: bool,
 }
 
 impl NovaServer {
@@ -74,7 +76,11 @@ impl NovaServer {
 
     /// Whether a host's reboot, and its refusal to start the server, would cost the server nothing.
     pub fn is_idle(&self) -> bool {
-        !(self.should_run() || self.is_busy() || self.status == "SUSPENDED")
+        !(self.should_run() || self.is_busy() || self.may_be_resumed())
+    }
+
+    fn may_be_resumed(&self) -> bool {
+        self.status == "SUSPENDED" && !self.is_left
     }
 
     /// Whether its tenant may yet revert its resize or cold migration, which starts it on its old host.
@@ -93,7 +99,7 @@ impl NovaServer {
         let id = &self.id;
         match self.host == host {
             _ if self.is_busy() => None,
-            true => (self.status == "SUSPENDED").then(|| why_suspended(id)),
+            true => self.may_be_resumed().then(|| why_suspended(id)),
             false => self.is_unconfirmed().then(|| {
                 format!(
                     "server {id} has left in a resize that is not confirmed, and a revert would \
@@ -110,6 +116,12 @@ impl NovaServer {
     fn is_busy(&self) -> bool {
         self.task.is_some() || self.status == "BUILD"
     }
+}
+
+/// The IDs of the `servers` that an operator [has left](NovaServer::is_left) on their host.
+pub(in crate::state) fn left_among(servers: &[NovaServer]) -> Vec<String> {
+    let left = servers.iter().filter(|server| server.is_left && !server.is_busy());
+    left.map(|server| server.id.clone()).collect()
 }
 
 /// Whether only Nova may order a VM's moves.
@@ -169,6 +181,8 @@ pub(in crate::state) struct ComputeHost {
     pub knows_latecomers: bool,
     /// Why a server that does not run here [keeps the host](NovaServer::why_parked) from being drained.
     pub parked: Option<String>,
+    /// Set while the host's suspended servers matter: those that [are left](NovaServer::is_left) there.
+    pub left: Option<Vec<String>>,
     /// Nova has long had a task under way, and nothing has moved.
     pub is_stuck: bool,
     pub listing: Failures,

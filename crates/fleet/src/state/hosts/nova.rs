@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 
-use decant_api::agent::{Attempt, Report};
+use decant_api::agent::{Attempt, RefuseStarts, Report};
 use decant_api::controller::Blocker;
 use decant_api::rules::POOL_LABEL;
 use decant_api::{
@@ -16,7 +16,9 @@ use decant_api::{
     VmOutcome, VmSpec,
 };
 
-use super::compute_host::{ComputeHost, Failures, NovaServer, NovaService, UNANSWERED, is_novas};
+use super::compute_host::{
+    ComputeHost, Failures, NovaServer, NovaService, UNANSWERED, is_novas, left_among,
+};
 use crate::planner::{Patch, Service};
 use crate::state::{Fleet, HostRecord, Intent};
 
@@ -157,6 +159,7 @@ impl Fleet {
             let (needs_survey, awaits_turn) =
                 (host.needs_survey(), self.patch_status(&name, host) == Patch::Due);
             let checked_boot = host.checked_boot().map(String::from);
+            let minds_locks = (needs_survey || awaits_turn) && !host.suspended_servers().is_empty();
             self.amend_compute(&name, |it| {
                 it.listing.note(listed.as_ref().err());
                 if listed.is_ok() {
@@ -171,6 +174,7 @@ impl Fleet {
                 if !(needs_survey || awaits_turn && it.parked.is_some()) {
                     (it.expected, it.parked) = Default::default();
                 }
+                it.left = minds_locks.then(|| it.left.take().unwrap_or_default());
             });
             match self.due_switch(&name, &self.hosts[&name]) {
                 Some(switch) => switches.extend(listed.is_ok().then_some(switch)),
@@ -209,7 +213,7 @@ impl Fleet {
         let survey = |(name, host): (&String, &HostRecord)| {
             let (compute, service) = (host.compute.as_ref()?, host.nova_service()?);
             let was_closed = host.needs_survey() && service.stays_disabled();
-            (was_closed || compute.parked.is_some()).then(|| Survey {
+            (was_closed || compute.parked.is_some() || compute.left.is_some()).then(|| Survey {
                 host: name.clone(),
                 nova_host: service.host.clone(),
                 expected: compute.expected.clone(),
@@ -231,12 +235,39 @@ impl Fleet {
                     it.expected = active.map(|it| it.id.clone()).collect();
                     it.knows_latecomers |= survey.expects_latecomers;
                     it.parked = servers.iter().find_map(|it| it.why_parked(&survey.nova_host));
+                    it.left.iter_mut().for_each(|left| *left = left_among(servers));
                 }
                 if survey.was_closed {
                     it.surveying.note(servers.as_ref().err());
                     (it.servers, it.was_empty) = (servers.ok(), survey.was_empty);
                 }
             });
+        }
+    }
+
+    /// What a host's agent must be told to refuse starts beside its suspended servers.
+    pub fn refuse_starts_on(&self, name: &str) -> RefuseStarts {
+        let left = self.hosts.get(name).map(HostRecord::left_servers);
+        RefuseStarts { locked_servers: left.unwrap_or_default().into() }
+    }
+
+    /// For a dry run: puts what Nova's list of a host's `servers` shows in the place of its agent's word on them.
+    pub fn add_parked(&self, name: &str, servers: &[NovaServer], blockers: &mut Vec<Blocker>) {
+        let Some((host, nova_host)) = self.hosts.get(name).zip(self.nova_host(name)) else {
+            return;
+        };
+        if !host.suspended_servers().is_empty() {
+            let is_explained = |id: &String| {
+                let mut listed = servers.iter().filter(|server| server.id == *id);
+                listed.any(|server| server.is_left || server.why_parked(&nova_host).is_some())
+            };
+            let of_agent = host.agents_blocker(&[]);
+            let is_replaced = host.suspended_servers().iter().all(is_explained);
+            blockers.retain(|blocker| !(is_replaced && Some(&*blocker.reason) == of_agent));
+        }
+        for reason in servers.iter().filter_map(|server| server.why_parked(&nova_host)) {
+            let blocker = Some(Blocker { vm: None, reason });
+            blockers.extend(blocker.filter(|blocker| !blockers.contains(blocker)));
         }
     }
 

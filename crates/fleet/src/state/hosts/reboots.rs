@@ -53,8 +53,26 @@ impl HostRecord {
 
     /// Why a start that libvirt refused here would harm a guest that does not run here.
     pub(in crate::state) fn why_no_start_lock(&self) -> Option<&str> {
-        let of_agent = || self.report.as_ref()?.definitions.as_ref()?.drain_blocker.as_deref();
-        self.compute.as_ref().and_then(|it| it.parked.as_deref()).or_else(of_agent)
+        let of_nova = self.compute.as_ref().and_then(|it| it.parked.as_deref());
+        of_nova.or_else(|| self.agents_blocker(self.left_servers()))
+    }
+
+    /// The agent's part of that, given which suspended servers an operator has `left` here.
+    pub(in crate::state) fn agents_blocker(&self, left: &[String]) -> Option<&str> {
+        let suspended = self.suspended_servers();
+        let is_excused = !suspended.is_empty() && suspended.iter().all(|id| left.contains(id));
+        self.report.as_ref()?.definitions.as_ref()?.drain_blocker.as_deref().filter(|_| !is_excused)
+    }
+
+    /// Those that the agent has found.
+    pub(in crate::state) fn suspended_servers(&self) -> &[String] {
+        let definitions = self.report.as_ref().and_then(|report| report.definitions.as_ref());
+        definitions.map_or(&[], |definitions| &definitions.suspended)
+    }
+
+    /// Those that Nova last had as [left here](super::compute_host::NovaServer::is_left).
+    pub(in crate::state) fn left_servers(&self) -> &[String] {
+        self.compute.as_ref().and_then(|compute| compute.left.as_deref()).unwrap_or_default()
     }
 }
 

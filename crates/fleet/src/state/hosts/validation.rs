@@ -121,8 +121,9 @@ pub(in crate::state) fn validate(
     check_names(shut_down.iter().flatten().flat_map(|(uuid, name)| [uuid, name]))?;
     traits.iter_mut().for_each(bound_traits);
     needs.iter_mut().for_each(bound_needs);
-    for names in
-        definitions.iter_mut().flat_map(|it| [&mut it.shut_off, &mut it.crashed, &mut it.transient])
+    for names in definitions
+        .iter_mut()
+        .flat_map(|it| [&mut it.shut_off, &mut it.crashed, &mut it.transient, &mut it.suspended])
     {
         names.truncate(MAX_VMS);
         names.iter_mut().for_each(make_printable);

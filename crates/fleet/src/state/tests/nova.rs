@@ -1,6 +1,6 @@
 //! Drains of compute hosts, with a Nova that says what it is told to.
 
-use decant_api::agent::Report;
+use decant_api::agent::{Definitions, Report};
 use decant_api::controller::Drain;
 use decant_api::rollout::{Stage, StartRollout};
 use decant_api::rules::{SetVmRules, VmRules};
@@ -56,7 +56,7 @@ fn lists(script: &mut Script, disabled: Option<&str>) -> Vec<bool> {
 
 fn server(status: &str, task: Option<&str>) -> Vec<NovaServer> {
     let (id, host, status) = ("1".into(), "a.example".into(), status.into());
-    vec![NovaServer { id, host, status, task: task.map(Into::into) }]
+    vec![NovaServer { id, host, status, task: task.map(Into::into), is_left: false }]
 }
 
 fn surveys(script: &mut Script, servers: Vec<NovaServer>) {
@@ -207,6 +207,65 @@ fn a_suspended_server_or_an_unconfirmed_resize_blocks_the_drain_and_may_still_st
         assert!(!locks(&mut script));
         surveys(&mut script, vec![]);
         assert!(locks(&mut script));
+    }
+}
+
+/// The agent of `a`, which is empty, has found server `1` suspended.
+fn finds_suspended(script: &mut Script) {
+    let (drain_blocker, suspended) = (Some("the agent's word".into()), vec!["1".into()]);
+    let definitions = Definitions { drain_blocker, suspended, ..Definitions::default() };
+    let (vmms, cloud) = (vec!["libvirt".into()], Some("it has `proxy_socket` set".into()));
+    let report = script.report("a", None, None);
+    script.fleet.handle_report(Report {
+        definitions: Some(definitions),
+        refuses_starts: Some(false),
+        vmms,
+        cloud,
+        ..report
+    });
+}
+
+fn suspended(is_left: bool) -> Vec<NovaServer> {
+    vec![NovaServer { is_left, ..server("SUSPENDED", None).remove(0) }]
+}
+
+#[test]
+fn a_suspended_server_is_left_on_a_drained_host_only_while_it_is_locked_for_that() {
+    let mut script = draining("b");
+    finds_suspended(&mut script);
+    for (servers, is_left) in [(suspended(false), false), (suspended(true), true), (vec![], false)]
+    {
+        lists(&mut script, OURS);
+        surveys(&mut script, servers);
+        assert_eq!(
+            script.fleet.start_lock_change(&script.fleet.hosts["a"]),
+            is_left.then_some(true)
+        );
+        assert_eq!(script.fleet.refuse_starts_on("a").locked_servers.len(), usize::from(is_left));
+    }
+}
+
+#[test]
+fn a_dry_run_and_a_rollout_get_past_a_suspended_server_that_is_locked() {
+    let mut script = draining("b");
+    script.fleet.uncordon("a").unwrap();
+    finds_suspended(&mut script);
+    lists(&mut script, None);
+    assert_eq!(script.fleet.due_surveys(), [], "nothing depends on its lock yet");
+    for is_left in [false, true] {
+        let mut blockers = script.fleet.drain_plan("a", 0).unwrap().blockers;
+        script.fleet.add_parked("a", &suspended(is_left), &mut blockers);
+        assert_eq!(blockers.len(), usize::from(!is_left), "{blockers:?}");
+    }
+    let request = StartRollout { hosts: vec!["a".into()], ..StartRollout::default() };
+    script.fleet.start_rollout(request, 0).unwrap();
+    for is_left in [false, true] {
+        script.step();
+        lists(&mut script, None);
+        surveys(&mut script, suspended(is_left));
+        script.step();
+        let stage = script.fleet.rollout().unwrap().hosts.remove(0).stage;
+        assert_eq!(stage == Stage::Draining, is_left, "{stage:?}");
     }
 }
 
