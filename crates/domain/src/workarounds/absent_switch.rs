@@ -78,19 +78,16 @@ fn awaits_peer(table: &str, path: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::net::{UnixListener, UnixStream};
-
     use super::*;
 
+    /// The rows are Linux's own. A live table would skip or repeat some while other tests open sockets.
     #[test]
     fn a_socket_awaits_its_peer_only_until_one_has_connected() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("port").display().to_string();
-        let awaits = || awaits_peer(&fs::read_to_string("/proc/net/unix").unwrap(), &path);
-        assert!(!awaits());
-        let listener = UnixListener::bind(&path).unwrap();
-        assert!(awaits());
-        let _ends = (UnixStream::connect(&path).unwrap(), listener.accept().unwrap());
-        assert!(!awaits());
+        let listens = "0000000050a0346d: 00000002 00000000 00010000 0001 01 64472099 /run/port\n";
+        let accepted = "00000000702990fa: 00000003 00000000 00000000 0001 03 64472103 /run/port\n";
+        assert!(!awaits_peer("", "/run/port"));
+        assert!(awaits_peer(listens, "/run/port"));
+        assert!(!awaits_peer(listens, "/port"));
+        assert!(!awaits_peer(&[listens, accepted].concat(), "/run/port"));
     }
 }

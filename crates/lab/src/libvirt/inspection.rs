@@ -94,12 +94,9 @@ fn check_disk_locks(rig: &Rig, host: &str, domain: &Domain) -> Result<()> {
         "QEMU does not lock its disk"
     );
 
-    let libvirtd = rig.testbed.host(host).libvirtd.as_ref();
-    let holder = libvirtd.and_then(|it| it.locks.pid()).context("virtlockd does not run")?;
+    let libvirtd = rig.testbed.host(host).libvirtd.as_ref().context("it has no libvirtd")?;
     let metadata = rig.testbed.host(host).enter(|| Ok(fs::metadata(&disk)?))?;
-    let (holder, inode) = (format!("WRITE {holder} "), format!(":{} ", metadata.ino()));
-    let is_lease = |line: &str| line.contains(&holder) && line.contains(&inode);
-    ensure!(fs::read_to_string("/proc/locks")?.lines().any(is_lease), "its disk is not leased");
+    ensure!(libvirtd.holds_lease(metadata.ino())?, "its disk is not leased");
     ensure!(metadata.uid() == QEMU_UID, "its disk belongs to user {}", metadata.uid());
     Ok(())
 }

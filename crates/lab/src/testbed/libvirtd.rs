@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
 
 use super::{Daemon, Options};
@@ -40,6 +40,18 @@ impl Libvirtd {
         let (area, _) = maps.lines().find(|it| it.contains(" /qemu_back_mem."))?.split_once(' ')?;
         let tmpfs = rustix::fs::statvfs(format!("/proc/{pid}/map_files/{area}")).ok()?;
         Some((tmpfs.f_blocks - tmpfs.f_bfree) * tmpfs.f_frsize)
+    }
+
+    /// Whether its virtlockd has a write lock on the file with that inode.
+    pub fn holds_lease(&self, inode: u64) -> Result<bool> {
+        let pid = self.locks.pid().context("virtlockd does not run")?;
+        // A read of `/proc/locks` skips rows while any process of the machine drops a lock.
+        let is_lease =
+            |line: &str| line.contains(" WRITE ") && line.contains(&format!(":{inode} "));
+        let mut descriptors = fs::read_dir(format!("/proc/{pid}/fdinfo"))?
+            .flatten()
+            .flat_map(|entry| fs::read_to_string(entry.path()));
+        Ok(descriptors.any(|info| info.lines().any(is_lease)))
     }
 
     /// Where the proxy listens.

@@ -44,13 +44,9 @@ fn attach_lease(rig: &Rig, name: &str, key: &str) -> Result<()> {
 }
 
 fn check_holder(rig: &Rig, guest: &Guest) -> Result<()> {
-    let libvirtd = rig.testbed.host(guest.home).libvirtd.as_ref();
-    let holder = libvirtd.and_then(|it| it.locks.pid()).context("virtlockd does not run")?;
+    let libvirtd = rig.testbed.host(guest.home).libvirtd.as_ref().context("it has no libvirtd")?;
     let inode = fs::metadata(lockspace().join(&guest.name))?.ino();
-    let (holder, inode) = (format!("WRITE {holder} "), format!(":{inode} "));
-    let locks = fs::read_to_string("/proc/locks")?;
-    let is_held = locks.lines().any(|it| it.contains(&holder) && it.contains(&inode));
-    ensure!(is_held, "{} does not hold the lease", guest.home);
+    ensure!(libvirtd.holds_lease(inode)?, "{} does not hold the lease", guest.home);
     Ok(())
 }
 
