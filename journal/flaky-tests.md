@@ -190,3 +190,13 @@ The next leader must count that, or it could miss a lost VM; the worst that foll
   and the script took its first checksum as soon as the guest ran. With that one call 3 s late it failed in the same words. It now waits until that agent lists the guest, with the loser's agent still stopped, and asserts what it did.
 
 `arrivals_do_not_book_the_same_space_…` booked two thirds of what the machine's disk had free, and so failed on a full one. It now has a fixed amount of room.
+
+## Blocks that overtook the first ping
+
+`a_copy_ahead_is_told_of_moves_…` failed in CI: "it takes its own frames for a move's". That was decant's. A flow says in its pings that it is a copy ahead, and its blocks go by other connections.
+Those that came first counted as a move's, so the copy yielded to itself for a moment. A flow now counts as a copy ahead until it has pinged. The test holds the first ping until a block is written, and failed at once without the fix.
+
+## Tables of the whole machine
+
+`a_guest_that_holds_its_first_lease_…` failed once at a load of 90: "b does not hold the lease". It read `/proc/locks` in several calls, and Linux finds its place in that table again by counting rows.
+So a row is skipped if any other test's QEMU drops a lock between two reads. We infer that cause; the failure was not reproduced. Both readers now ask virtlockd's own `fdinfo`. A unit test that read `/proc/net/unix` has fixed rows.

@@ -90,7 +90,7 @@ It also spares a destination that has no start blocker, as one that 4f8810de pre
 | seed | what | a way out, untried |
 | --- | --- | --- |
 | 5541235 (SO10) | On a destination with no start blocker, a tenant starts the domain between `ReadJob` and `NoteNeverFinished`. That entry then outweighs the later QEMU, and the disks' copies go. It needs an upgrade in mid-move and a lost Finish. | Fixed since, in another way: with no blocker, nothing proves that a guest whose QEMU has ended was never used. Such a move stays in doubt. To raise the blocker at the takeover would have vouched for the time before it too. |
-| 6650210 | The stream is sent and the source's libvirtd dies. A tenant resumes the guest and suspends it. QEMU's log shows `cont`, `stop`, which is taken for decant's own, so the way back resumes it. It is a case of A13. | Mark the log before each `stop` of decant's. |
+| 6650210, and 908554376 of a later million | The stream is sent and the source's libvirtd dies. A tenant resumes the guest and suspends it. QEMU's log shows `cont`, `stop`, which is taken for decant's own, so the way back resumes it. It is a case of A13. | Mark the log before each `stop` of decant's. |
 
 **What it does not cover.** Pages, the disks' copies, leases, the source's power, and the ledger, which has [its own model](ledger.md#the-model). Each call is one step, though `Check`, `Settle` and `SaveDevices` make several.
 That hid one loss, which the regression cases found instead: [an activation that failed unnoticed](bug-re9-waiting-call-aborts-qemu.md).
