@@ -119,7 +119,7 @@ def hold_moves(domain: str, record: Record) -> None:
         hold.unlink()
 
 
-def watch_console(domain: Domain, record: Record) -> None:
+def watch_console(domain: Domain, record: Record, size_at_boot: int) -> None:
     """Notes when the console had how many bytes. Neither QEMU nor swtpm syncs what a guest writes to its flash or TPM, so this does."""
     noted, printed_at = 0, 0.0
     while True:
@@ -128,15 +128,13 @@ def watch_console(domain: Domain, record: Record) -> None:
             continue
         record.add("printed", vm=domain.name, size=status.st_size, at=round(status.st_mtime, 3))
         with open(domain.console, "rb") as console:
-            console.seek(max(noted - 64, 0))
-            lines = list(parse(console.read(status.st_size - console.tell())))
-        is_news, noted = noted > 0 or time.time() - status.st_mtime < 0.5, status.st_size
-        # swtpm renames a file that it has not synced, so a cut could empty the TPM of a guest that never moved. This binds only its later files.
-        if is_news and status.st_mtime - printed_at > 1:
-            run("chattr", "+S", domain.state[1].parent, check=False)
-        printed_at = status.st_mtime
-        written = [line for line in lines if line.store in STATE]
-        if is_news and written and not run("sync", *domain.state, domain.state[1].parent, check=False).code:
+            # What an earlier boot has left unsynced is gone.
+            start = console.seek(max(noted - 64, size_at_boot))
+            written = [line for line in parse(console.read(status.st_size - start)) if line.store in STATE]
+        if status.st_size > size_at_boot and status.st_mtime - printed_at > 1:
+            domain.make_tpm_synchronous()
+        noted, printed_at = status.st_size, status.st_mtime
+        if written and not run("sync", *domain.state, domain.state[1].parent, check=False).code:
             record.add("synced", vm=domain.name, boot=written[-1].boot, value=written[-1].value)
 
 
@@ -172,10 +170,12 @@ def run_boot(fleet: Fleet, name: str, record: Record, has_holds: bool) -> None:
 
     record.add("boot", host=name, domains=fleet.domains)
     in_background("the server of state", serve_state, fleet, fleet.hosts[name])
-    for domain in fleet.domains:
-        in_background("a console's watcher", watch_console, Domain(fleet, domain), record)
+    for domain in (Domain(fleet, it) for it in fleet.domains):
+        if Path(f"/etc/libvirt/qemu/{domain.name}.xml").exists():
+            domain.make_tpm_synchronous()
+        in_background("a console's watcher", watch_console, domain, record, domain.console.stat().st_size if domain.console.exists() else 0)
         if has_holds:
-            in_background("a holder of moves", hold_moves, domain, record)
+            in_background("a holder of moves", hold_moves, domain.name, record)
     in_background("the agent", bring_up)
     while not REBOOT.exists():
         record.add("alive")
