@@ -4,19 +4,22 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use decant_api::agent::{Delta, FencingToken, Pace, counter_limit};
+use decant_api::agent::{Delta, FencingToken, Pace, Report, counter_limit};
 use decant_api::{Parameters, ProblemKind};
 use decant_http::{AgentClient, Watch};
 use decant_trust::Identity;
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use super::cpu_limit::CpuLimit;
 use super::lane::{Elapsed, Lane, Turns};
 use super::revocations::CrlSync;
 use super::term::Term;
+use crate::state::Fleet;
 
 /// An agent reports every second. After this long without a report, by its lane's clock, its host is
 /// unreachable.
@@ -37,6 +40,7 @@ pub(super) struct AgentConnection {
     pub lane: Arc<Lane>,
     /// For the moves of domains from this host. See [`HEAD_START`].
     pub domain_starts: Turns,
+    pub cpu_limit: CpuLimit,
     client: AgentClient,
     identity: Option<Identity>,
     /// The agent's boot ID and clock reading, and when they were received.
@@ -102,6 +106,7 @@ impl AgentConnection {
             client: AgentClient::new(host, address, identity).on(lane.runtime.clone()),
             lane,
             domain_starts: Turns::new(1, HEAD_START),
+            cpu_limit: CpuLimit::new(),
             identity: identity.cloned(),
             clock: Mutex::default(),
             known_us: watch::Sender::new(0),
@@ -139,7 +144,7 @@ impl AgentConnection {
     }
 
     /// Feeds the agent's reports to the fleet, for ever. Run it on the connection's lane.
-    pub async fn follow(&self, term: &Term) {
+    pub async fn follow(self: &Arc<Self>, term: &Term) {
         let (mut backoff, mut store_unchecked, mut heard) = (MIN_BACKOFF, true, None);
         loop {
             let contact = self.contact.lock().clone();
@@ -162,10 +167,14 @@ impl AgentConnection {
                 };
                 // On the heap, so that a connection does not keep the memory that its dial took.
                 let mut deltas = self.lane.in_turn(&self.lane.dials, Box::pin(dial)).await?;
+                let mut last_delivery = None;
                 loop {
                     (backoff, heard) = (MIN_BACKOFF, Some(self.lane.now()));
                     let delta = self.in_time(deltas.next()).await??;
-                    self.deliver(term, &contact, delta, false).await?;
+                    // One report may wait for the fleet while the next is read. Few tasks then need waking.
+                    OptionFuture::from(last_delivery.take()).await;
+                    self.check_report(term, &delta.report).await?;
+                    last_delivery = Some(self.deliver(term, &contact, delta, false));
                     if crl_sync.is_due() {
                         self.in_time(Box::pin(crl_sync.run())).await??;
                     }
@@ -192,14 +201,20 @@ impl AgentConnection {
 
     /// Delivers the first of a new stream of reports, and returns the rest.
     async fn take_whole_report(
-        &self,
+        self: &Arc<Self>,
         term: &Term,
         contact: &CancellationToken,
     ) -> Result<Watch<Delta>, Unreachable> {
-        let pace = pace_for(self.lane.lock(&term.fleet).await.host_count() as u64);
+        let pace = pace_for(term.host_count() as u64);
         let mut deltas = self.in_time(self.fenced(term).deltas(&pace)).await??;
         let whole = self.in_time(deltas.next()).await??;
-        self.deliver(term, contact, whole, true).await.map(|()| deltas)
+        self.check_report(term, &whole.report).await?;
+        self.deliver(term, contact, whole, true).await;
+        // A rejected report is no reason to dial again any sooner.
+        if contact.is_cancelled() {
+            std::future::pending().await
+        }
+        Ok(deltas)
     }
 
     async fn in_time<T>(&self, answer: impl Future<Output = T>) -> Result<T, Unreachable> {
@@ -233,9 +248,11 @@ impl AgentConnection {
         if seen > limit {
             return Err(Unreachable::FalseTerm(seen));
         }
-        let fleet = self.lane.lock(&term.fleet).await;
-        if fleet.is_witness(&self.host) {
-            term.update_locked(fleet, |fleet| fleet.handle_repeated_claim());
+        let host = self.host.clone();
+        let is_repeated = term.intake.add(move |fleet| {
+            fleet.is_witness(&host).then(|| fleet.handle_repeated_claim()).is_some()
+        });
+        if is_repeated.await {
             return Err(Unreachable::RepeatedClaim(seen));
         }
         let _ = term.stale_term.set((seen, self.host.clone()));
@@ -244,7 +261,7 @@ impl AgentConnection {
 
     /// Afterwards the fleet knows all that the host had done before this call, or holds it to be
     /// unreachable.
-    pub async fn refresh(&self, term: &Term) {
+    pub async fn refresh(self: &Arc<Self>, term: &Term) {
         let (contact, asked) = (self.contact.lock().clone(), self.lane.now());
         let catch_up = || async {
             let earlier_us = *self.known_us.borrow();
@@ -273,14 +290,7 @@ impl AgentConnection {
         }
     }
 
-    async fn deliver(
-        &self,
-        term: &Term,
-        contact: &CancellationToken,
-        delta: Delta,
-        whole: bool,
-    ) -> Result<(), Unreachable> {
-        let report = &delta.report;
+    async fn check_report(&self, term: &Term, report: &Report) -> Result<(), Unreachable> {
         let mut named = std::iter::once(&report.host).chain(report.vms.iter().map(|vm| &vm.host));
         if let Some(other) = named.find(|&name| *name != self.host) {
             return Err(Unreachable::Impostor(other.chars().take(253).collect()));
@@ -290,44 +300,68 @@ impl AgentConnection {
         {
             return Err(Unreachable::TooOld);
         }
-        let watermark = report.watermark;
-        if watermark.term > term.leadership.term() {
-            self.report_stale_term(term, watermark.term).await?;
+        if report.watermark.term > term.leadership.term() {
+            self.report_stale_term(term, report.watermark.term).await?;
             return Err(Unreachable::StaleTerm);
         }
-        *self.clock.lock() = Some((report.boot_id.clone(), watermark.clock_us, Instant::now()));
-        term.update_locked(self.lane.lock(&term.fleet).await, |fleet| {
-            if !contact.is_cancelled() {
-                if whole {
-                    fleet.handle_report(delta.report)
-                } else {
-                    fleet.handle_delta(delta)
-                }
-                if let Some(cause) = fleet.unreachable_reason(&self.host) {
-                    return Err(Unreachable::Rejected(cause.into()));
-                }
-                self.known_us.send_replace(watermark.clock_us);
-            }
-            Ok(())
-        })?;
-        let _ = self.tried.set(());
         Ok(())
     }
 
-    async fn mark_unreachable(&self, term: &Term, contact: &CancellationToken, cause: Unreachable) {
-        term.update_locked(self.lane.lock(&term.fleet).await, |fleet| {
-            if contact.is_cancelled() {
-                return;
+    /// Queues a report for the fleet at once. If that rejects it, `contact` is cancelled.
+    fn deliver(
+        self: &Arc<Self>,
+        term: &Term,
+        contact: &CancellationToken,
+        delta: Delta,
+        whole: bool,
+    ) -> impl Future<Output = ()> + use<> {
+        let clock_us = delta.report.watermark.clock_us;
+        *self.clock.lock() = Some((delta.report.boot_id.clone(), clock_us, Instant::now()));
+        self.while_in_contact(term, contact, move |this, fleet| {
+            if whole {
+                fleet.handle_report(delta.report)
+            } else {
+                fleet.handle_delta(delta)
             }
-            if !self.tried.initialized() || fleet.host(&self.host).is_ok_and(|host| host.reachable)
-            {
-                tracing::warn!(host = self.host, %cause, "unreachable");
+            match fleet.unreachable_reason(&this.host).map(String::from) {
+                Some(cause) => this.lose_contact(fleet, Unreachable::Rejected(cause)),
+                None => _ = this.known_us.send_replace(clock_us),
             }
-            std::mem::take(&mut *self.contact.lock()).cancel();
-            self.known_us.send_replace(0);
-            fleet.handle_unreachable(&self.host, cause);
-        });
-        let _ = self.tried.set(());
+        })
+    }
+
+    async fn mark_unreachable(
+        self: &Arc<Self>,
+        term: &Term,
+        contact: &CancellationToken,
+        cause: Unreachable,
+    ) {
+        self.while_in_contact(term, contact, |this, fleet| this.lose_contact(fleet, cause)).await
+    }
+
+    /// Queues news of the host for the fleet. It is dropped if `contact` or this connection ends first.
+    fn while_in_contact<F: FnOnce(&Self, &mut Fleet) + Send + 'static>(
+        self: &Arc<Self>,
+        term: &Term,
+        contact: &CancellationToken,
+        news: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (this, contact) = (self.clone(), contact.clone());
+        term.intake.add(move |fleet| {
+            if !(contact.is_cancelled() || this.closed.is_cancelled()) {
+                this.cpu_limit.charge(|| news(&this, fleet));
+                let _ = this.tried.set(());
+            }
+        })
+    }
+
+    fn lose_contact(&self, fleet: &mut Fleet, cause: Unreachable) {
+        if !self.tried.initialized() || fleet.host(&self.host).is_ok_and(|host| host.reachable) {
+            tracing::warn!(host = self.host, %cause, "unreachable");
+        }
+        std::mem::take(&mut *self.contact.lock()).cancel();
+        self.known_us.send_replace(0);
+        fleet.handle_unreachable(&self.host, cause);
     }
 }
 

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::task::ready;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
 
@@ -13,23 +14,39 @@ const SLOWDOWN: u32 = 10;
 /// After being idle, a task may use a tenth of this much CPU time without a break.
 const BURST: Duration = Duration::from_secs(5);
 
-/// Runs `task`, and holds it back while it is over its share. The task must yield now and then.
-///
-/// This counts CPU time and not wall time, so a wait for the fleet's lock is not held against it.
-pub(super) async fn limit_cpu<T>(task: impl Future<Output = T>) -> T {
-    let mut paid_until = Instant::now();
-    let (mut task, mut rest) = (pin!(task), pin!(sleep_until(paid_until)));
-    poll_fn(|context| {
-        if paid_until > Instant::now() + BURST {
-            rest.as_mut().reset(paid_until - BURST);
-            ready!(rest.as_mut().poll(context));
-        }
+/// One task's share. It counts CPU time and not wall time, so a wait for the fleet is not held against it.
+#[derive(Debug)]
+pub(super) struct CpuLimit {
+    paid_until: Mutex<Instant>,
+}
+
+impl CpuLimit {
+    pub fn new() -> Self {
+        Self { paid_until: Instant::now().into() }
+    }
+
+    /// Runs `task`, and holds it back while it is over its share. The task must yield now and then.
+    pub async fn run<T>(&self, task: impl Future<Output = T>) -> T {
+        let (mut task, mut rest) = (pin!(task), pin!(sleep_until(Instant::now())));
+        poll_fn(|context| {
+            let paid_until = *self.paid_until.lock();
+            if paid_until > Instant::now() + BURST {
+                rest.as_mut().reset(paid_until - BURST);
+                ready!(rest.as_mut().poll(context));
+            }
+            self.charge(|| task.as_mut().poll(context))
+        })
+        .await
+    }
+
+    /// Counts `work` as the task's, on whichever thread it is done.
+    pub fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
         let before = thread_cpu_time();
-        let outcome = task.as_mut().poll(context);
-        paid_until = paid_until.max(Instant::now()) + (thread_cpu_time() - before) * SLOWDOWN;
+        let (outcome, used) = (work(), thread_cpu_time() - before);
+        let mut paid_until = self.paid_until.lock();
+        *paid_until = Instant::now().max(*paid_until) + used * SLOWDOWN;
         outcome
-    })
-    .await
+    }
 }
 
 fn thread_cpu_time() -> Duration {
@@ -52,7 +69,7 @@ mod tests {
                 tokio::task::yield_now().await;
             }
         };
-        limit_cpu(work).await;
+        CpuLimit::new().run(work).await;
         assert!(began.elapsed() > Duration::from_millis(4900), "{:?}", began.elapsed());
     }
 }

@@ -1,5 +1,5 @@
-//! A lane is a thread that keeps some of the agents' connections, and does nothing else. It never
-//! blocks on the fleet's lock, so it answers pings whatever the planner or an operator is doing.
+//! A lane is a thread that keeps some of the agents' connections, and does nothing else. It reaches
+//! the fleet only by the term's intake, so it answers pings whatever the planner or an operator is doing.
 //!
 //! Hosts are timed by their lane's own clock, which runs only while a report could be taken in. So a
 //! controller that is overloaded, or frozen, blames no host.
@@ -8,9 +8,8 @@ use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use decant_http::SideRuntime;
-use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, Semaphore};
-use tokio::task::yield_now;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -20,8 +19,6 @@ const MAX_TICK: Duration = Duration::from_millis(250);
 const STALL: Duration = Duration::from_millis(500);
 /// By this long after a stall, each of those timeouts has passed.
 const AFTERMATH: Duration = Duration::from_secs(5);
-/// For how long the thread may wait for a lock before it sees to its connections again.
-const LOCK_WAIT: Duration = Duration::from_millis(1);
 /// With thousands of handshakes at once, none would end in time.
 const MAX_DIALS: usize = 64;
 /// With thousands of moves being started at once, their fencing tokens would expire in the queue.
@@ -33,10 +30,6 @@ const TURN: Duration = Duration::from_millis(200);
 pub(super) struct Lane {
     pub runtime: SideRuntime,
     clock: Mutex<Clock>,
-    /// Held by the one task that waits for a lock.
-    waiter: tokio::sync::Mutex<()>,
-    /// Wakes the other tasks when that one has stopped waiting.
-    wait_ended: Notify,
     pub dials: Turns,
     pub starts: Turns,
 }
@@ -70,47 +63,18 @@ struct Clock {
 #[derive(Debug)]
 pub(super) struct Elapsed;
 
-struct WakeOnDrop<'a>(&'a Notify);
-
-impl Drop for WakeOnDrop<'_> {
-    fn drop(&mut self) {
-        self.0.notify_waiters();
-    }
-}
-
 impl Lane {
     pub fn new(runtime: SideRuntime) -> Self {
         let clock = Clock { reading: Duration::ZERO, ticked: Instant::now(), stalled: None }.into();
-        let (waiter, wait_ended) = Default::default();
         let [dials, starts] = [MAX_DIALS, MAX_STARTS].map(|count| Turns::new(count, TURN));
-        Self { runtime, clock, waiter, wait_ended, dials, starts }
+        Self { runtime, clock, dials, starts }
     }
 
-    /// Waits for a lock. The tasks that wait are woken all at once: if each woke the next, it would
-    /// go behind all the connections' I/O, and a busy lane would take in hardly any reports.
-    pub async fn lock<'a, T>(&self, mutex: &'a Mutex<T>) -> MutexGuard<'a, T> {
-        // Declared first, so that it is dropped last.
-        let _wake_others;
-        let _waiter = loop {
-            let wait_ended = self.wait_ended.notified();
-            if let Ok(waiter) = self.waiter.try_lock() {
-                _wake_others = WakeOnDrop(&self.wait_ended);
-                break waiter;
-            }
-            wait_ended.await;
-        };
-        loop {
-            if let Some(guard) = mutex.try_lock_for(LOCK_WAIT) {
-                return guard;
-            }
-            yield_now().await;
-        }
-    }
-
-    /// Advances the clock, by the way that a report takes to `fleet`. Call it on the lane, in a loop.
-    pub async fn tick<T>(&self, fleet: &Mutex<T>) {
+    /// Advances the clock, after a `trip` by the way that a report takes to the fleet. Call it on the
+    /// lane, in a loop.
+    pub async fn tick(&self, trip: impl Future<Output = ()>) {
         sleep(TICK).await;
-        drop(self.lock(fleet).await);
+        trip.await;
         let (clock, now) = (&mut *self.clock.lock(), Instant::now());
         let took = now - std::mem::replace(&mut clock.ticked, now);
         clock.reading += took.min(MAX_TICK);
@@ -158,7 +122,6 @@ impl Lane {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::sync::Arc;
 
     use futures_util::{FutureExt, future::join_all};
     use tokio::sync::watch;
@@ -195,36 +158,15 @@ mod tests {
     }
 
     #[tokio::test]
-    #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]
-    async fn all_reports_that_waited_for_the_fleet_go_before_work_that_comes_later() {
-        let shared = Arc::new((Lane::new(SideRuntime::default()), Mutex::new(0)));
-        let busy = shared.1.lock();
-        let report = |_| {
-            let shared = shared.clone();
-            tokio::spawn(async move {
-                *shared.0.lock(&shared.1).await += 1;
-                tokio::spawn(async move { *shared.1.lock() }).await.unwrap()
-            })
-        };
-        let reports = Vec::from_iter((0..20).map(report));
-        sleep(TICK).await;
-        drop(busy);
-        for report in reports {
-            assert_eq!(report.await.unwrap(), 20);
-        }
-    }
-
-    #[tokio::test]
-    #[expect(clippy::await_holding_lock, reason = "it stands for a planner that is busy")]
     async fn no_host_times_out_while_the_fleet_is_locked() {
-        let (lane, fleet) = (Lane::new(SideRuntime::default()), Mutex::new(()));
+        let (lane, fleet) = (Lane::new(SideRuntime::default()), tokio::sync::Mutex::new(()));
         let mut silence = pin!(async {
             tokio::select! {
-                () = async { loop { lane.tick(&fleet).await } } => {}
+                () = async { loop { lane.tick(async { drop(fleet.lock().await) }).await } } => {}
                 _ = lane.timeout(2 * MAX_TICK, pending::<()>()) => {}
             }
         });
-        let busy = fleet.lock();
+        let busy = fleet.lock().await;
         assert!(timeout(6 * MAX_TICK, &mut silence).await.is_err() && lane.has_stalled());
         drop(busy);
         timeout(Duration::from_secs(60), silence).await.expect("the clock has not gone on");

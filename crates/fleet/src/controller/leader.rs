@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use decant_api::ProblemKind;
-use decant_http::{AgentClient, ErrorResponse};
+use decant_http::{AgentClient, ErrorResponse, SideRuntime};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
 use super::agent_connection::{AgentConnection, REPORT_TIMEOUT};
-use super::cpu_limit::limit_cpu;
 use super::lane::Lane;
 use super::pages::Pages;
 use super::term::Term;
@@ -64,6 +63,7 @@ pub(super) struct Leader {
     pub event_recorder: Mutex<EventRecorder>,
     pub pages: Pages,
     lanes: Vec<Arc<Lane>>,
+    intake_thread: SideRuntime,
     connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
     /// Cancels every task of this term.
     pub term_ended: CancellationToken,
@@ -86,14 +86,17 @@ impl Leader {
         let leader = Arc::new(Self {
             term: Term::new(leadership, fleet),
             lanes: setup.lanes.iter().map(|runtime| Lane::new(runtime.clone()).into()).collect(),
+            intake_thread: SideRuntime::start("intake"),
             setup,
             event_recorder: Mutex::default(),
             pages: Pages::default(),
             connections: Mutex::default(),
             term_ended: CancellationToken::new(),
         });
+        let taker = leader.clone();
+        leader.spawn_on(&leader.intake_thread, async move { taker.term.keep_taking_in().await });
         for lane in &leader.lanes {
-            leader.spawn_on(lane, leader.clone().keep_time(lane.clone()));
+            leader.spawn_on(&lane.runtime, leader.clone().keep_time(lane.clone()));
         }
         for (name, host) in hosts {
             leader.connect(&name, host.address);
@@ -131,7 +134,8 @@ impl Leader {
 
     async fn keep_time(self: Arc<Self>, lane: Arc<Lane>) {
         loop {
-            if tokio::time::timeout(HANG_TIMEOUT, lane.tick(&self.term.fleet)).await.is_err() {
+            let trip = async { self.term.intake.add(|_| ()).await };
+            if tokio::time::timeout(HANG_TIMEOUT, lane.tick(trip)).await.is_err() {
                 tracing::error!("the controller has hung for {HANG_TIMEOUT:?}; restart it");
                 self.term.leadership.resign();
             }
@@ -340,8 +344,8 @@ impl Leader {
             earlier.closed.cancel();
         }
         let (leader, follower) = (self.clone(), connection.clone());
-        self.spawn_on(&connection.lane, async move {
-            let following = limit_cpu(follower.follow(&leader.term));
+        self.spawn_on(&connection.lane.runtime, async move {
+            let following = follower.cpu_limit.run(follower.follow(&leader.term));
             follower.closed.run_until_cancelled(following).await
         });
         connection
@@ -361,9 +365,9 @@ impl Leader {
         tokio::spawn(self.term_ended.clone().run_until_cancelled_owned(task));
     }
 
-    fn spawn_on(&self, lane: &Lane, task: impl Future<Output: Send> + Send + 'static) {
+    fn spawn_on(&self, runtime: &SideRuntime, task: impl Future<Output: Send> + Send + 'static) {
         // Each poll locks the token, so each task has its own.
-        lane.runtime.spawn(self.term_ended.child_token().run_until_cancelled_owned(task)).detach();
+        runtime.spawn(self.term_ended.child_token().run_until_cancelled_owned(task)).detach();
     }
 }
 

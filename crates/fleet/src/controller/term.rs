@@ -1,12 +1,16 @@
 //! The state of one term of leadership, which the leader's loops and its agent connections share.
 
+mod intake;
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
 use crate::state::{Fleet, Order};
 use crate::store::Leadership;
+use intake::Intake;
 
 #[derive(Debug)]
 pub(super) struct Term {
@@ -14,6 +18,9 @@ pub(super) struct Term {
     /// When the term began, and the time of day then.
     began: (Instant, u64),
     pub fleet: Mutex<Fleet>,
+    /// For the tasks of lanes, which must not block on that lock.
+    pub intake: Intake<Fleet>,
+    host_count: AtomicUsize,
     pub wake_planner: Notify,
     pub wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
@@ -29,7 +36,9 @@ impl Term {
         Self {
             leadership,
             began: (Instant::now(), now_ms()),
+            host_count: fleet.host_count().into(),
             fleet: Mutex::new(fleet),
+            intake: Intake::new(),
             wake_planner: Notify::new(),
             wake_saver: Notify::new(),
             changed: watch::Sender::new(()),
@@ -54,21 +63,26 @@ impl Term {
         })
     }
 
+    /// How many hosts the fleet has. It takes no lock.
+    pub fn host_count(&self) -> usize {
+        self.host_count.load(Relaxed)
+    }
+
+    /// Does the jobs of the intake. It blocks, so give it a thread of its own.
+    pub async fn keep_taking_in(&self) -> ! {
+        loop {
+            self.intake.wait().await;
+            self.update(|fleet| self.intake.run(fleet));
+        }
+    }
+
     pub fn read<T>(&self, read: impl FnOnce(&Fleet) -> T) -> T {
         read(&self.fleet.lock())
     }
 
     /// Changes the fleet, and wakes whoever should know.
     pub fn update<T>(&self, update: impl FnOnce(&mut Fleet) -> T) -> T {
-        self.update_locked(self.fleet.lock(), update)
-    }
-
-    /// The same, for a caller that has the lock.
-    pub fn update_locked<T>(
-        &self,
-        mut fleet: MutexGuard<Fleet>,
-        update: impl FnOnce(&mut Fleet) -> T,
-    ) -> T {
+        let mut fleet = self.fleet.lock();
         fleet.note_time(self.steady_ms());
         let result = update(&mut fleet);
         if fleet.needs_step() {
@@ -77,6 +91,7 @@ impl Term {
         if fleet.changes_made() > fleet.changes_saved() {
             self.wake_saver.notify_one();
         }
+        self.host_count.store(fleet.host_count(), Relaxed);
         drop(fleet);
         self.changed.send_replace(());
         result
