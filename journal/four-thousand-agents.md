@@ -50,3 +50,12 @@ The checker found none of these. Reading its record did.
 - A VM that is `unknown` names each of 200 silent hosts, in 2 KB.
 - One source gave its cause as "silent for 0ns", for a move that had completed.
 - Booting 20,000 VMs ran at about 100 a second.
+
+## The question, a second time
+
+Since those nights, reports reach the fleet [by a queue](one-leader.md#the-lanes-starve-at-10000-hosts), each move's order is stored, and a rollout is meant to end within the hour, at about 50 moves a second.
+Stand-ins cannot show what real agents do with a move whose leader or peer is lost, and one machine holds only 400 real ones.
+
+**Does one leader keep up the hour's rate of moves with 4,000 real agents, through its own loss and a rack's at the peak, and leave no move in doubt between living hosts?**
+
+It needs the same 24 machines as before, for one night.
