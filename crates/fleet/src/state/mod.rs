@@ -70,7 +70,8 @@ use vms::rivals::Rivals;
 /// All that one controller knows.
 #[derive(Debug)]
 pub struct Fleet {
-    hosts: BTreeMap<String, HostRecord>,
+    /// Sorted by name, and hashed, since each report looks up a dozen.
+    hosts: IndexMap<String, HostRecord>,
     /// Hosts that have neither reported nor failed to. Nothing is planned while there are any.
     unheard: BTreeSet<String>,
     /// See [`Intent::vms`].

@@ -187,8 +187,8 @@ impl Fleet {
                 ..HostIntent::new(address, rack)
             };
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
-            self.hosts.entry(name.into()).or_insert(HostRecord::new(intent)).last_change =
-                last_change;
+            let (index, _) = self.hosts.insert_sorted(name.into(), HostRecord::new(intent));
+            self.hosts[index].last_change = last_change;
         }
         Ok(())
     }
@@ -210,7 +210,7 @@ impl Fleet {
         self.needs_step = true;
         self.end_silence(name);
         self.register_removal(name);
-        let host = self.hosts.remove(name).expect("the host is known");
+        let host = self.hosts.shift_remove(name).expect("the host is known");
         host.copies().iter().for_each(|copy| self.reindex_copy(&copy.spec.name, name));
         for id in host.listed {
             self.moves.forgotten(name, id, |_| false);

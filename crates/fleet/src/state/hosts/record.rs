@@ -11,7 +11,7 @@ use decant_api::{Failure, MigrationId, Vm, VmSpec, VmState};
 use super::compute_host::{ComputeHost, is_novas};
 use super::last_words::Silence;
 use super::quota::WriteQuota;
-use crate::planner::{self, Mobility, Occupancy, Service};
+use crate::planner::{self, Key, Mobility, Occupancy, Service};
 use crate::state::intent::{HostIntent, RolloutStep};
 use crate::state::moves::backoff::Backoff;
 
@@ -55,6 +55,8 @@ pub(in crate::state) struct HostRecord {
     pub scanned_ms: Option<u64>,
     /// Snapshots share these, so they are copied on a write.
     copies: Arc<Vec<Vm>>,
+    /// The key of each one's name, so that a search reads no other name.
+    keys: Vec<Key>,
     /// How many of them live, and the MiB that those have.
     pub live: (usize, u64),
     /// The migrations that the agent still remembers.
@@ -170,6 +172,7 @@ impl HostRecord {
             report,
             scanned_ms: None,
             copies: Arc::default(),
+            keys: Vec::new(),
             live: (0, 0),
             listed,
             expected,
@@ -270,7 +273,7 @@ impl HostRecord {
             });
             copies.reserve_exact(changed.len());
             copies.extend(changed);
-            self.count_live();
+            self.index_copies();
         }
         self.report = Some(report);
         has_changed
@@ -279,10 +282,11 @@ impl HostRecord {
     /// Replaces the copies with those of a last word.
     pub fn set_copies(&mut self, copies: Vec<Vm>) {
         self.copies = copies.into();
-        self.count_live();
+        self.index_copies();
     }
 
-    fn count_live(&mut self) {
+    fn index_copies(&mut self) {
+        self.keys = self.copies.iter().map(|vm| Key::of(&vm.spec.name)).collect();
         let mib = self.live_copies().map(|vm| vm.spec.booked_mib()).sum();
         self.live = (self.live_copies().count(), mib);
     }
@@ -318,7 +322,9 @@ impl HostRecord {
 
     /// A host has at most one copy of a name.
     pub fn copy(&self, name: &str) -> Option<&Vm> {
-        self.copies.iter().find(|vm| vm.spec.name == name)
+        let wanted = Key::of(name);
+        let mut copies = self.keys.iter().zip(self.copies());
+        copies.find(|(key, vm)| **key == wanted && vm.spec.name == name).map(|(_, vm)| vm)
     }
 
     /// The memory of the host's [occupants](Self::occupants).
@@ -332,7 +338,7 @@ impl HostRecord {
     }
 
     pub fn live_copy(&self, name: &str) -> Option<&Vm> {
-        self.live_copies().find(|vm| vm.spec.name == name)
+        self.copy(name).filter(|vm| vm.state != VmState::Failed)
     }
 
     /// What takes up the host's capacity: live copies, and those that are ordered but not reported

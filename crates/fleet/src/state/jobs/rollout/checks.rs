@@ -3,8 +3,6 @@
 //! No result is stored. The host stays handed over until one leader has seen it pass, so a leader
 //! that dies in a check leaves the next to begin again.
 
-use std::ops::Bound::{Excluded, Unbounded};
-
 use decant_api::agent::boot_of;
 use decant_api::rollout::Turn;
 use decant_api::rules::POOL_LABEL;
@@ -29,9 +27,10 @@ impl Fleet {
                 && it.intent.migration_address.is_some()
                 && it.intent.labels.get(POOL_LABEL) == pool
         };
-        let [after, before] = [(Excluded(name), Unbounded), (Unbounded, Excluded(name))]
-            .map(|names| self.hosts.range::<str, _>(names));
-        let testers = after.chain(before).filter(|(_, it)| can_tell(it));
+        let place = self.hosts.partition_point(|other, _| other.as_str() < name);
+        let (before, after) = self.hosts.as_slice().split_at(place);
+        let testers =
+            after.iter().chain(before).filter(|(other, it)| *other != name && can_tell(it));
         testers.take(PATH_TESTERS).map(|(name, _)| name.clone()).collect()
     }
 
