@@ -205,7 +205,7 @@ impl AgentConnection {
         term: &Term,
         contact: &CancellationToken,
     ) -> Result<Watch<Delta>, Unreachable> {
-        let pace = pace_for(term.host_count() as u64);
+        let pace = pace_for(term.glance().host_count as u64);
         let mut deltas = self.in_time(self.fenced(term).deltas(&pace)).await??;
         let whole = self.in_time(deltas.next()).await??;
         self.check_report(term, &whole.report).await?;

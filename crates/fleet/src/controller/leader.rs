@@ -64,6 +64,8 @@ pub(super) struct Leader {
     pub pages: Pages,
     lanes: Vec<Arc<Lane>>,
     intake_thread: SideRuntime,
+    /// See [`Self::view`].
+    view_thread: SideRuntime,
     connections: Mutex<HashMap<String, Arc<AgentConnection>>>,
     /// Cancels every task of this term.
     pub term_ended: CancellationToken,
@@ -87,6 +89,7 @@ impl Leader {
             term: Term::new(leadership, fleet),
             lanes: setup.lanes.iter().map(|runtime| Lane::new(runtime.clone()).into()).collect(),
             intake_thread: SideRuntime::start("intake"),
+            view_thread: SideRuntime::start("views"),
             setup,
             event_recorder: Mutex::default(),
             pages: Pages::default(),
@@ -101,7 +104,7 @@ impl Leader {
         for (name, host) in hosts {
             leader.connect(&name, host.address);
         }
-        leader.spawn(leader.clone().keep_publishing());
+        leader.spawn_on(&leader.view_thread, leader.clone().keep_publishing());
         leader.spawn(leader.clone().keep_hearing_hooks());
         leader.spawn(leader.clone().keep_probing());
         if let Some(nova) = &leader.setup.nova {
@@ -287,6 +290,24 @@ impl Leader {
         self.term.update(update)
     }
 
+    /// Like [`Self::update`], but blocks no thread meanwhile. `None` if the term ends first.
+    pub async fn update_in_turn<T: Send + 'static>(
+        &self,
+        update: impl FnOnce(&mut Fleet) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.term_ended.run_until_cancelled(self.term.intake.add(update)).await
+    }
+
+    /// Makes a view of the whole fleet. One thread makes them all in turn, so however many are asked
+    /// for, a report or a plan waits for one at most, and an order for none.
+    pub async fn view<T: Send + 'static>(
+        self: &Arc<Self>,
+        view: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let leader = self.clone();
+        self.view_thread.run(async move { view(&leader) }).await
+    }
+
     /// Waits until `find` returns `Some`. It is called at each change, at least `pace` apart.
     pub async fn until<T>(
         &self,
@@ -310,24 +331,33 @@ impl Leader {
         Err(lost_the_lead())
     }
 
-    /// Waits until every change so far is safe in the store.
-    pub async fn saved(&self) -> Result<(), ErrorResponse> {
-        self.saved_up_to(Fleet::changes_made).await
+    /// Waits until each host has been heard or found unreachable. Fails once the term has ended.
+    pub async fn caught_up(&self) -> Result<(), ErrorResponse> {
+        let mut changed = self.term.changed.subscribe();
+        while !self.term_ended.is_cancelled() {
+            if self.term.glance().has_caught_up {
+                return Ok(());
+            }
+            self.term_ended.run_until_cancelled(changed.changed()).await;
+        }
+        Err(lost_the_lead())
     }
 
-    /// Waits until as many changes are safe as `count` gives now.
-    pub async fn saved_up_to(
-        &self,
-        count: impl FnOnce(&Fleet) -> u64,
-    ) -> Result<(), ErrorResponse> {
-        let (count, mut saved) = (self.read(count), self.term.saved.subscribe());
+    /// Waits until every change so far is safe in the store.
+    pub async fn saved(&self) -> Result<(), ErrorResponse> {
+        self.saved_up_to(self.term.glance().changes_made).await
+    }
+
+    /// Waits until the first `count` changes are safe.
+    pub async fn saved_up_to(&self, count: u64) -> Result<(), ErrorResponse> {
+        let mut saved = self.term.saved.subscribe();
         let is_saved = async { drop(saved.wait_for(|&saved| saved >= count).await) };
         self.term_ended.run_until_cancelled(is_saved).await.ok_or_else(lost_the_lead)
     }
 
     /// Holds back a view that has just been read until every move and final outcome in it is safe in the store.
     pub async fn once_durable<T>(&self, view: T) -> Result<T, ErrorResponse> {
-        self.saved_up_to(Fleet::last_outcome_change).await.map(|()| view)
+        self.saved_up_to(self.term.glance().last_outcome_change).await.map(|()| view)
     }
 
     /// Starts to follow a host's agent, unless that is being done at this address.

@@ -143,7 +143,7 @@ impl Leader {
             Failure { kind, vm_outcome: *vm_outcome, message: error.to_string() }
         });
         tokio::join!(self.refresh(source), self.refresh(destination));
-        self.update(|fleet| fleet.finished(&Order::Move(outgoing.into()), refusal));
+        self.update_in_turn(|fleet| fleet.finished(&Order::Move(outgoing.into()), refusal)).await;
         outcome.map_err(|(error, _)| error)
     }
 

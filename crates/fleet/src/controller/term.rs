@@ -2,7 +2,6 @@
 
 mod intake;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Instant, SystemTime};
 
 use parking_lot::Mutex;
@@ -12,6 +11,26 @@ use crate::state::{Fleet, Order};
 use crate::store::Leadership;
 use intake::Intake;
 
+/// What orders, dials and requests ask of the fleet each time. It is read with no wait for the fleet's lock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Glance {
+    pub host_count: usize,
+    pub has_caught_up: bool,
+    pub changes_made: u64,
+    pub last_outcome_change: u64,
+}
+
+impl Glance {
+    fn at(fleet: &Fleet) -> Self {
+        Self {
+            host_count: fleet.host_count(),
+            has_caught_up: fleet.has_caught_up(),
+            changes_made: fleet.changes_made(),
+            last_outcome_change: fleet.last_outcome_change(),
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Term {
     pub leadership: Leadership,
@@ -20,7 +39,8 @@ pub(super) struct Term {
     pub fleet: Mutex<Fleet>,
     /// For the tasks of lanes, which must not block on that lock.
     pub intake: Intake<Fleet>,
-    host_count: AtomicUsize,
+    /// Written before that lock is released, so it is never older than what anyone has read.
+    glance: Mutex<Glance>,
     pub wake_planner: Notify,
     pub wake_saver: Notify,
     /// Signals that what operators are shown may have changed.
@@ -36,7 +56,7 @@ impl Term {
         Self {
             leadership,
             began: (Instant::now(), now_ms()),
-            host_count: fleet.host_count().into(),
+            glance: Glance::at(&fleet).into(),
             fleet: Mutex::new(fleet),
             intake: Intake::new(),
             wake_planner: Notify::new(),
@@ -63,9 +83,8 @@ impl Term {
         })
     }
 
-    /// How many hosts the fleet has. It takes no lock.
-    pub fn host_count(&self) -> usize {
-        self.host_count.load(Relaxed)
+    pub fn glance(&self) -> Glance {
+        *self.glance.lock()
     }
 
     /// Does the jobs of the intake. It blocks, so give it a thread of its own.
@@ -91,7 +110,7 @@ impl Term {
         if fleet.changes_made() > fleet.changes_saved() {
             self.wake_saver.notify_one();
         }
-        self.host_count.store(fleet.host_count(), Relaxed);
+        *self.glance.lock() = Glance::at(&fleet);
         drop(fleet);
         self.changed.send_replace(());
         result

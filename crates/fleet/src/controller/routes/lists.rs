@@ -12,6 +12,7 @@ use decant_http::{ErrorResponse, Query, RouterExt};
 use super::{CurrentLeader, Leading};
 use crate::controller::leader::Leader;
 use crate::controller::pages::{Cursor, Snapshot};
+use crate::state::Fleet;
 
 /// Work on more entries than this gets a thread, so that it holds up no order.
 const MAX_INLINE: usize = 10_000;
@@ -24,7 +25,7 @@ pub(super) fn router() -> Router<CurrentLeader> {
 
 async fn hosts(Leading(leader): Leading, Query(query): Query<HostQuery>) -> Answer {
     let snapshot = async {
-        let mut hosts = leader.read(|fleet| fleet.hosts());
+        let mut hosts = leader.view(|it| it.read(Fleet::hosts)).await;
         hosts.retain(|host| query.matches(host));
         Ok(hosts)
     };
@@ -33,16 +34,20 @@ async fn hosts(Leading(leader): Leading, Query(query): Query<HostQuery>) -> Answ
 
 async fn vms(Leading(leader): Leading, Query(query): Query<VmQuery>) -> Answer {
     let snapshot = async {
-        let ((all, changes), query) = (leader.update(|it| it.vm_snapshot_to_save()), query.clone());
-        leader.saved_up_to(|_| changes).await?;
+        let (all, changes) = leader.view(|it| it.update(Fleet::vm_snapshot_to_save)).await;
+        let query = query.clone();
+        leader.saved_up_to(changes).await?;
         work_on(all.count_at_most(), move || all.select(|vm| query.matches(vm))).await
     };
     page(&leader, "vms", query.clone(), snapshot).await
 }
 
 async fn migrations(Leading(leader): Leading, Query(query): Query<MigrationQuery>) -> Answer {
-    let snapshot =
-        async { leader.once_durable(leader.read(|it| it.migrations_where(&query))).await };
+    let snapshot = async {
+        let query = query.clone();
+        let list = leader.view(move |it| it.read(|fleet| fleet.migrations_where(&query))).await;
+        leader.once_durable(list).await
+    };
     page(&leader, "migrations", query.clone(), snapshot).await
 }
 

@@ -117,9 +117,8 @@ impl FromRequestParts<CurrentLeader> for Leading {
         current_leader: &CurrentLeader,
     ) -> Result<Self, ErrorResponse> {
         let leader = current_leader.borrow().clone();
-        let caught_up = |fleet: &Fleet| fleet.has_caught_up().then_some(());
         if let Some(leader) = leader
-            && leader.until(Duration::ZERO, caught_up).await.is_ok()
+            && leader.caught_up().await.is_ok()
             && !leader.term.leadership.certain_for().is_zero()
         {
             // A new leader may have learnt from the agents meanwhile that the caller is revoked.

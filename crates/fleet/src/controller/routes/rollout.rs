@@ -41,7 +41,7 @@ pub(super) fn router() -> Router<CurrentLeader> {
 }
 
 async fn status(Leading(leader): Leading) -> Reply<Rollout> {
-    Ok(Json(leader.read(Fleet::rollout)?))
+    Ok(Json(leader.view(|it| it.read(Fleet::rollout)).await?))
 }
 
 async fn watch_rollout(Leading(leader): Leading) -> Result<Response, ErrorResponse> {

@@ -14,6 +14,7 @@ use decant_http::{Json, Path, Query, Reply, RouterExt, Scrape, lines};
 use super::{CurrentLeader, Leading, metrics};
 use crate::controller::Setup;
 use crate::controller::term::now_ms;
+use crate::state::Fleet;
 
 macro_rules! asset {
     ($name:literal, $kind:literal) => {
@@ -64,11 +65,13 @@ async fn scrape(State(current_leader): State<CurrentLeader>, setup: Setup) -> Sc
     scrape.add(&setup.events.migrations_ended);
     let leader =
         current_leader.borrow().clone().filter(|it| !it.term.leadership.certain_for().is_zero());
-    let view = leader.and_then(|leader| {
-        leader.read(|fleet| {
-            fleet.has_caught_up().then(|| (fleet.overview(now_ms()), fleet.vm_snapshot()))
-        })
-    });
+    let view = match leader.filter(|it| it.term.glance().has_caught_up) {
+        Some(leader) => {
+            let both = |fleet: &Fleet| (fleet.overview(now_ms()), fleet.vm_snapshot());
+            Some(leader.view(move |it| it.read(both)).await)
+        }
+        None => None,
+    };
     let help = "Whether this controller leads. Only the leader has the fleet's gauges.";
     scrape.gauge("decant_controller_leading", help, view.is_some().into());
     if let Some((overview, vms)) = view {
@@ -78,7 +81,8 @@ async fn scrape(State(current_leader): State<CurrentLeader>, setup: Setup) -> Sc
 }
 
 async fn overview(Leading(leader): Leading) -> Reply<Overview> {
-    leader.once_durable(Json(leader.read(|fleet| fleet.overview(now_ms())))).await
+    let overview = leader.view(|it| it.read(|fleet| fleet.overview(now_ms()))).await;
+    leader.once_durable(Json(overview)).await
 }
 
 async fn list_events(Leading(leader): Leading) -> Json<Vec<Event>> {

@@ -67,11 +67,14 @@ impl Fleet {
         let mut best: Vec<_> =
             copies.chain(self.missing(&names).into_iter().map(Cow::Owned)).collect();
         best.sort_by(|a, b| {
-            identity(&a.spec).cmp(&identity(&b.spec)).then_with(|| rank(b).cmp(&rank(a)))
+            // The name comes first in an identity too, and is far quicker to read.
+            (a.spec.name.cmp(&b.spec.name))
+                .then_with(|| identity(&a.spec).cmp(&identity(&b.spec)))
+                .then_with(|| rank(b).cmp(&rank(a)))
         });
         let mut rivals = Vec::new();
         best.dedup_by(|copy, first| {
-            let is_same = identity(&copy.spec) == identity(&first.spec);
+            let is_same = is_same_vm(&copy.spec, &first.spec);
             rivals.extend((is_same && self.surely_runs(copy)).then(|| copy.clone()));
             is_same
         });

@@ -39,7 +39,7 @@ pub(in crate::state) fn identity(spec: &VmSpec) -> (&str, bool, Option<&str>) {
 }
 
 pub(in crate::state) fn is_same_vm(a: &VmSpec, b: &VmSpec) -> bool {
-    identity(a) == identity(b)
+    a.name == b.name && identity(a) == identity(b)
 }
 
 pub(in crate::state) fn is_alive(vm: &Vm) -> bool {
@@ -135,8 +135,9 @@ pub(in crate::state) fn namesakes<'a, 'b>(
 
 /// Whether a sorted `list` has a VM more than once, as it does only if that runs on a second host.
 pub(in crate::state) fn runs_twice(list: &[Cow<Vm>], vm: &Vm) -> bool {
-    let same = |other: &&Cow<Vm>| identity(&other.spec) == identity(&vm.spec);
-    namesakes(list, &vm.spec.name).iter().filter(same).count() > 1
+    let (all, same) =
+        (namesakes(list, &vm.spec.name), |it: &&Cow<Vm>| is_same_vm(&it.spec, &vm.spec));
+    all.len() > 1 && all.iter().filter(same).count() > 1
 }
 
 /// A message names at most so many hosts of a longer list.
