@@ -121,6 +121,11 @@ impl AgentConnection {
         self.clock.lock().as_ref().map(|&(.., heard)| heard)
     }
 
+    /// Whether the fleet has a report of the host, and has not found it unreachable since.
+    pub fn is_in_contact(&self) -> bool {
+        *self.known_us.borrow() > 0
+    }
+
     /// A client for commands, once the agent has reported. Any sooner, our fencing token would
     /// overwrite the term that [`Self::check_store`] reads.
     pub fn command_client(&self, term: &Term) -> Option<AgentClient> {

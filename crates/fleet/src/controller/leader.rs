@@ -22,8 +22,8 @@ use crate::store::{self, Leadership};
 
 /// The planner runs at least this often, so that timeouts and backoffs expire.
 const TICK: Duration = Duration::from_millis(250);
-/// The planner sleeps this many times as long as it has run, which limits it to a fifth of a core.
-const SLEEP_FACTOR: u32 = 4;
+/// The planner sleeps this many times as long as it has run, which limits it to a third of a core.
+const SLEEP_FACTOR: u32 = 2;
 /// Shorter sleeps are saved up, so a small fleet's planner seldom sleeps.
 const MIN_SLEEP: Duration = Duration::from_millis(2);
 /// How many agents are sent the store's revision after a save, so that a store that is restored
@@ -222,12 +222,13 @@ impl Leader {
     async fn keep_planning(self: &Arc<Self>) -> ! {
         let mut sleep_until = Instant::now();
         loop {
-            let started = Instant::now();
-            for order in self.term.step() {
+            let (orders, took) = self.term.step();
+            let started = Instant::now() - took;
+            for order in orders {
                 let leader = self.clone();
                 self.spawn(async move { leader.carry_out(order).await });
             }
-            sleep_until = sleep_until.max(started) + started.elapsed() * (1 + SLEEP_FACTOR);
+            sleep_until = sleep_until.max(started) + took * (1 + SLEEP_FACTOR);
             if sleep_until >= Instant::now() + MIN_SLEEP {
                 tokio::time::sleep_until(sleep_until.into()).await;
             }
@@ -270,12 +271,9 @@ impl Leader {
     /// Sends a few agents a fencing token, which carries the store's revision. Returns when one has
     /// answered; the other requests go on in the background.
     async fn replicate_revision(&self) {
-        let hosts: Vec<_> = self.read(|fleet| {
-            let chosen = fleet.reachable().sample(&mut rand::rng(), REVISION_REPLICAS);
-            chosen.into_iter().map(String::from).collect()
-        });
-        let agents =
-            hosts.iter().filter_map(|host| self.connection(host)?.command_client(&self.term));
+        let chosen = (self.connections.lock().values().filter(|it| it.is_in_contact()).cloned())
+            .sample(&mut rand::rng(), REVISION_REPLICAS);
+        let agents = chosen.iter().filter_map(|it| it.command_client(&self.term));
         let tell = |agent: AgentClient| tokio::spawn(async move { agent.watermark().await });
         let told: FuturesUnordered<_> = agents.map(tell).collect();
         let any = told.any(async |answer| matches!(answer, Ok(Ok(_))));
@@ -345,7 +343,7 @@ impl Leader {
 
     /// Waits until every change so far is safe in the store.
     pub async fn saved(&self) -> Result<(), ErrorResponse> {
-        self.saved_up_to(self.term.glance().changes_made).await
+        self.saved_up_to(self.read(Fleet::changes_made)).await
     }
 
     /// Waits until the first `count` changes are safe.

@@ -38,8 +38,8 @@ use events::Events;
 use hook::Hook;
 use leader::{End, Leader};
 
-/// A new leader's handshakes with all hosts can use this many cores. One is enough afterwards.
-const LANES: usize = 4;
+/// A new leader's handshakes with all hosts can use this many cores. Two are enough afterwards.
+const LANES: usize = 8;
 
 /// Why the controller could not start, or go on.
 #[derive(Debug, thiserror::Error)]

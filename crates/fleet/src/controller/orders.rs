@@ -152,7 +152,7 @@ impl Leader {
     async fn send_attempt(&self, outgoing: &Outgoing) -> Result<(), (Error, VmOutcome)> {
         let attempt = &outgoing.attempt;
         // The next leader must know of every host that may have the VM.
-        let saved = self.saved().await;
+        let saved = self.saved_up_to(self.term.glance().changes_made).await;
         saved.map_err(|refusal| (Error::Refused(refusal.0), VmOutcome::Stayed))?;
         let telling = Box::pin(self.tell_hosts(outgoing));
         let Some(source) = self.connection(&attempt.source) else { return telling.await };

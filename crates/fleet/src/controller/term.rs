@@ -2,7 +2,7 @@
 
 mod intake;
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
@@ -39,7 +39,8 @@ pub(super) struct Term {
     pub fleet: Mutex<Fleet>,
     /// For the tasks of lanes, which must not block on that lock.
     pub intake: Intake<Fleet>,
-    /// Written before that lock is released, so it is never older than what anyone has read.
+    /// Written before that lock is released. So it has all that its reader has seen or done under the
+    /// lock, but may lack the effect of a job of the intake that has just answered.
     glance: Mutex<Glance>,
     pub wake_planner: Notify,
     pub wake_saver: Notify,
@@ -73,13 +74,14 @@ impl Term {
         self.began.1 + self.began.0.elapsed().as_millis() as u64
     }
 
-    /// Steps the fleet. Its windows go by the time of day, however that has been set since.
-    pub fn step(&self) -> Vec<Order> {
+    /// Steps the fleet. Its windows go by the time of day, however that has been set since. Also
+    /// returns for how long that held the lock.
+    pub fn step(&self) -> (Vec<Order>, Duration) {
         self.update(|fleet| {
-            let steady_ms = self.steady_ms();
+            let (started, steady_ms) = (Instant::now(), self.steady_ms());
             // In whole seconds, or rounding would make it waver.
             fleet.set_clock_offset((now_ms() as i64 - steady_ms as i64) / 1000 * 1000);
-            fleet.step(steady_ms)
+            (fleet.step(steady_ms), started.elapsed())
         })
     }
 

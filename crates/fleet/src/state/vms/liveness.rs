@@ -111,7 +111,9 @@ impl Fleet {
                 best.push(rival);
             }
         }
-        best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
+        if best.len() > count {
+            best.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
+        }
         best
     }
 
