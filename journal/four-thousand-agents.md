@@ -58,4 +58,20 @@ Stand-ins cannot show what real agents do with a move whose leader or peer is lo
 
 **Does one leader keep up the hour's rate of moves with 4,000 real agents, through its own loss and a rack's at the peak, and leave no move in doubt between living hosts?**
 
-It needs the same 24 machines as before, for one night.
+It needs the same 24 machines as before, for one night. `decant-lab scale --hosts 4000` had passed on one machine just before.
+
+**Yes, in its one run,** which took about 65 core-hours. [The results](../docs/results-multi-host.md#the-night) have it. It showed no wrong answer.
+
+| night | commit | time | moves completed; given up; in doubt | in doubt, with both hosts' power on | to the first order | p99 of `/v2/overview` | controllers' cores | false alarms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2 | 72f43dc | 316 s | 21,277; 2,719; 381 | 38 | 10.8, 11.6 s; 12.3 s after all three had lost their power | 1.6 s | 1.4 | 114 |
+| 3 | 10bb1d4c, and the queue | 419 s | 21,701; 3,268; 120 | 0 | 8.1, 8.6 s | 0.38 s | 1.8 | 180 |
+
+The nights are not alike. The second lost three machines of hosts, and once all of etcd; the third lost two. The third's takeovers are from the start of each fault to the new leader's log.
+Timed as the second's were, from the recorder's last answer, they are 11.8 and 8.7 s.
+
+- **The rollout stood still for 90 s,** from 100 s in. Twenty-five patched hosts had died with their rack, which looks like a bad kernel until they have been silent for that long. A rack that is silent as a whole, unpatched hosts too, could be told apart. That was not built.
+- **The agents' machines set the pace, not the leader.** The five whose samples we read were out of cores in most waves, with hundreds of threads ready to run. We put the false alarms down to that, and did not trace them one by one.
+- **2,283 moves were cancelled unsent,** nearly all that the first leader had ordered in its last 3 s. Sixty-seven were refused for an expired token.
+- Not traced: three moves from one starved machine failed with "the VMM could not pause: Broken pipe", and seven gave their silence as 1 s. Their VMs stayed, and read all their pages right.
+- The checker replays on one core, and took five minutes. The other machines can be let go before that.

@@ -45,8 +45,8 @@ The event hook gets all waiting events in one run, since a process for each woul
 | --- | --- |
 | `panic` | Passed. Both tries ended in the old kernel. That host then took the other's guest, and the other was patched by kexec. |
 | `hang` | Passed. The watchdog reset the first kexec that this host ever made, and a full boot patched it. |
-| `no-network` | The host ended on the old kernel both times, and lent its room. But the case failed: only the full boot had got as far as the fault, where the host's own timer took it back. |
-| `deaths` | A misspelt kernel drained and closed nothing. The case then ended at a status that timed out, which it now asks for again. |
+| `no-network` | Passed, in 32 minutes. Both tries came up with no network, and ended in the old kernel. That host then took the other's guest. In an earlier run, with a shorter trial, the kexec never got as far as the fault. |
+| `deaths` | Passed, in 20 minutes. A misspelt kernel drained and closed nothing. A step outlived its agent's whole unit and the controller, and ran once. An earlier run ended at a status that timed out, which the case now asks for again. |
 | `crash-under-guests` | Passed. Of six guests, the one on the canary was lost, and is in the report. That host came back on the old kernel, and the rollout paused. |
 | `readme` | Not run to its end. The README's commands enrolled three hosts, and the canary was drained, patched by kexec and given a guest. It was stopped there, for lack of time. |
 
