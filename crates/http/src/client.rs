@@ -141,9 +141,11 @@ impl Client {
             Ok(response) => response,
             Err(error) if error.is_connect() => return Err(self.failure(innermost(&error), false)),
             Err(error) => {
+                // On the heap, or the future of every call would have room for a TLS handshake.
+                let refusal = Box::pin(self.connector.refusal());
                 if started.elapsed() < CERT_REFUSAL_WINDOW
                     && let Ok(Some(cause)) =
-                        tokio::time::timeout(CERT_REFUSAL_WINDOW, self.connector.refusal()).await
+                        tokio::time::timeout(CERT_REFUSAL_WINDOW, refusal).await
                 {
                     return Err(self.unanswered(&cause));
                 }

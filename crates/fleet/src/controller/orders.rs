@@ -53,7 +53,7 @@ impl Leader {
                 self.update(|fleet| fleet.finished(&order, failure));
             }
             Order::Check { ref host, doctor, hook, .. } => {
-                let failure = self.check(host, doctor, hook).await.err().map(|error| {
+                let failure = Box::pin(self.check(host, doctor, hook)).await.err().map(|error| {
                     let message = error.to_string();
                     tracing::warn!(host, cause = ?message, "a patched host failed a check");
                     Failure { kind: FailureKind::Host, vm_outcome: VmOutcome::Stayed, message }
@@ -323,7 +323,7 @@ impl Leader {
     pub(super) async fn refresh(&self, host: &str) {
         if let Some(connection) = self.connection(host) {
             // Once the term has ended no report comes, and the lane's clock stands still.
-            self.term_ended.run_until_cancelled(connection.refresh(&self.term)).await;
+            self.term_ended.run_until_cancelled(Box::pin(connection.refresh(&self.term))).await;
         }
     }
 }
@@ -342,4 +342,20 @@ fn why_repeat(error: &Error) -> Option<Failure> {
     let is_final = matches!(error, Error::Refused(it) if matches!(it.kind, NotFound | Invalid));
     let (kind, vm_outcome) = (FailureKind::PeerLost, VmOutcome::InDoubt);
     (!is_final).then(|| Failure { kind, vm_outcome, message: error.to_string() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A first wave starts thousands at once, before any is saved. Each async wrapper doubles the size of
+    /// the future that it is given, and big ones took a millisecond each to start.
+    #[test]
+    fn an_order_that_waits_takes_little_memory() {
+        fn size<'a, F>(_: impl FnOnce(&'a Arc<Leader>, Order) -> F) -> usize {
+            size_of::<F>()
+        }
+        let bytes = size(Leader::carry_out);
+        assert!(bytes <= 16 << 10, "{bytes}");
+    }
 }
