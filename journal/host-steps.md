@@ -48,7 +48,7 @@ The event hook gets all waiting events in one run, since a process for each woul
 | `no-network` | Passed, in 32 minutes. Both tries came up with no network, and ended in the old kernel. That host then took the other's guest. In an earlier run, with a shorter trial, the kexec never got as far as the fault. |
 | `deaths` | Passed, in 20 minutes. A misspelt kernel drained and closed nothing. A step outlived its agent's whole unit and the controller, and ran once. An earlier run ended at a status that timed out, which the case now asks for again. |
 | `crash-under-guests` | Passed. Of six guests, the one on the canary was lost, and is in the report. That host came back on the old kernel, and the rollout paused. |
-| `readme` | Not run to its end. The README's commands enrolled three hosts, and the canary was drained, patched by kexec and given a guest. It was stopped there, for lack of time. |
+| `readme` | **Has never passed.** The README's commands enrolled three hosts, and the canary was drained and patched by kexec. At a load of 60 to 100, the agents of its two hosts with the most to do kept falling silent, from the install on. The canary's did so in its trial, which failed it and paused the rollout. We put that down to their one emulated processor, and have had no idle machine to show it. |
 
 **Wrong on the way.**
 
