@@ -53,7 +53,7 @@ The checker found none of these. Reading its record did.
 
 ## The question, a second time
 
-Since those nights, reports reach the fleet [by a queue](one-leader.md#the-lanes-starve-at-10000-hosts), each move's order is stored, and a rollout is meant to end within the hour, at about 50 moves a second.
+Since those nights, reports reach the fleet [by a queue](one-leader.md#one-queue-for-all-reports), each move's order is stored, and a rollout is meant to end within the hour, at about 50 moves a second.
 Stand-ins cannot show what real agents do with a move whose leader or peer is lost, and one machine holds only 400 real ones.
 
 **Does one leader keep up the hour's rate of moves with 4,000 real agents, through its own loss and a rack's at the peak, and leave no move in doubt between living hosts?**
@@ -72,6 +72,6 @@ Timed as the second's were, from the recorder's last answer, they are 11.8 and 8
 
 - **The rollout stood still for 90 s,** from 100 s in. Twenty-five patched hosts had died with their rack, which looks like a bad kernel until they have been silent for that long. A rack that is silent as a whole, unpatched hosts too, could be told apart. That was not built.
 - **The agents' machines set the pace, not the leader.** The five whose samples we read were out of cores in most waves, with hundreds of threads ready to run. We put the false alarms down to that, and did not trace them one by one.
-- **2,283 moves were cancelled unsent,** nearly all that the first leader had ordered in its last 3 s. Sixty-seven were refused for an expired token.
+- **2,283 moves were cancelled unsent,** nearly all that the first leader had ordered in its last 3 s. Its log showed why: it spent 2.7 s of those on spawning their tasks, [which is fixed](one-leader.md#one-queue-for-all-reports). Sixty-seven were refused for an expired token.
 - Not traced: three moves from one starved machine failed with "the VMM could not pause: Broken pipe", and seven gave their silence as 1 s. Their VMs stayed, and read all their pages right.
 - The checker replays on one core, and took five minutes. The other machines can be let go before that.

@@ -80,9 +80,41 @@ So the fleet's lock is the limit after all. The views and the planner hold it fo
 Its top symbols are those of tasks that are woken, and find the lock taken again. The overview costs most, in `best_copies` of the VMs that are moving.
 
 One trial had the views take turns within a quarter of the time, and a lane wake 256 tasks at once. In the tests' build, at a load of 50 to 60, the rack was noticed after 54 s and the takeover took 17. That is no cure, and it was not merged.
-Still to try: lanes that wait for the lock without blocking, and views that are made from a snapshot.
+The next section has the cure.
 
 A takeover's CPU time, at 2,500 hosts, is 26% handshakes, 16% first reports under the lock, and 4% before the first dial.
+
+## One queue for all reports
+
+Timing each holder of the lock showed the cause. A lane took the lock once for each report, and lost its turn to every view and plan. Views ran on the two threads that also carry every order and etcd's answers.
+
+Now a lane only reads and checks a report, and queues it. One thread waits for the lock, and takes in all that has come. However long the others hold it, each host gets a report in at each turn.
+A lane does not wait for the result until the host's next report, so it wakes no crowd of tasks. The time that a report takes there still counts against its host's share.
+
+All runs are `scale --hosts 10000 --brief` in a release build, with a raised priority, on a machine that other work kept at a load of 60 to 100. They were not made in turn, so only large differences mean anything.
+
+| code | seed | load at the end | rack noticed after | late commands | slot to order, p99 | takeover |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before (d0e448f2, above, at the usual priority) | | 75 | not in 50 s | 10,174 | | |
+| The queue, hashed hosts and copies, one thread for views | 2, 3 | 66, 83 | 4.6, 4.5 s | 0, 0 | 10.4, 7.9 s | 11.8, 12.5 s |
+| And eight lanes, a planner that rests less, a save with one wait fewer | 3 | 63 | 9.5 s | 0 | 5.4 s | 11.2 s |
+
+| change | what is known of it by itself |
+| --- | --- |
+| The queue | Reports kept coming in, in its one run alone. But it held the lock for 60 to 90% of the time, with a third of a core, and that run was stopped before the cut. |
+| Hosts are hashed, and a host's copies are found by their keys | Comparing names had been 44% of the queue's samples. |
+| One thread makes the views, and an order reads its counters from a copy | Not timed alone. An order had waited up to 2.4 s for the lock, and held a worker meanwhile. |
+| The planner rests twice as long as it held the lock | It was four times as long as it had held it and waited for it: 1.3 to 2.5 s between plans. Now 1.3 to 1.7 s, at that load. |
+| Eight lanes | Not timed alone. They had gained nothing while each waited for the lock. |
+| An order's future is small | [On separate machines](four-thousand-agents.md#the-question-a-second-time), a first wave of 2,400 orders took 2.7 s to spawn, and 600 MiB. None had begun when the leader died 3 s in. Every call had room for a TLS handshake that only an error needs, and each wrapper doubled that. |
+
+**Wrong on the way.** `saved` first read its count from that copy too. But a job of the queue answers before the copy is renewed, so a caller could have missed a change that it had just seen. Only an order's own save reads the copy.
+
+**The aims of 2 s and 10 s are not shown at 10,000 hosts.** What is left, from profiles at that load:
+
+- A plan holds the lock for 0.25 s of CPU time, and an overview for 0.15 s. Half of the views' time is `best_copies` of the VMs that are moving.
+- A takeover's first reports take 3 s under the lock, mostly in the index and the registry, which miss the cache for each of 400,000 VMs.
+- Both ends ping a connection each second, which is as often as an idle host reports. A longer interval would spare the lanes, but notice a dead peer later.
 
 ## A clock that stopped with the term
 
