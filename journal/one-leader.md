@@ -91,13 +91,14 @@ Timing each holder of the lock showed the cause. A lane took the lock once for e
 Now a lane only reads and checks a report, and queues it. One thread waits for the lock, and takes in all that has come. However long the others hold it, each host gets a report in at each turn.
 A lane does not wait for the result until the host's next report, so it wakes no crowd of tasks. The time that a report takes there still counts against its host's share.
 
-All runs are `scale --hosts 10000 --brief` in a release build, with a raised priority, on a machine that other work kept at a load of 60 to 100. They were not made in turn, so only large differences mean anything.
+All runs are `scale --hosts 10000 --brief` in a release build, with a raised priority, on a machine that other work kept at a load of 60 to 130. They were not made in turn, so only large differences mean anything.
 
 | code | seed | load at the end | rack noticed after | late commands | slot to order, p99 | takeover |
 | --- | --- | --- | --- | --- | --- | --- |
 | Before (d0e448f2, above, at the usual priority) | | 75 | not in 50 s | 10,174 | | |
 | The queue, hashed hosts and copies, one thread for views | 2, 3 | 66, 83 | 4.6, 4.5 s | 0, 0 | 10.4, 7.9 s | 11.8, 12.5 s |
 | And eight lanes, a planner that rests less, a save with one wait fewer | 3 | 63 | 9.5 s | 0 | 5.4 s | 11.2 s |
+| And small futures | 4 | 131 | 40 s | 8,058 | 9.0 s, of only 33 | 25.1 s |
 
 | change | what is known of it by itself |
 | --- | --- |
@@ -110,10 +111,14 @@ All runs are `scale --hosts 10000 --brief` in a release build, with a raised pri
 
 **Wrong on the way.** `saved` first read its count from that copy too. But a job of the queue answers before the copy is renewed, so a caller could have missed a change that it had just seen. Only an order's own save reads the copy.
 
+**At a load of 131 the leader fell behind again.** No core was idle, and the controllers got 1.7 where they had taken 2.2, so we put it down to that. It blamed no healthy host, and caught up.
+But we have not ruled out the eight lanes, which let twice as many moves start at once.
+
 **The aims of 2 s and 10 s are not shown at 10,000 hosts.** What is left, from profiles at that load:
 
 - A plan holds the lock for 0.25 s of CPU time, and an overview for 0.15 s. Half of the views' time is `best_copies` of the VMs that are moving.
 - A takeover's first reports take 3 s under the lock, mostly in the index and the registry, which miss the cache for each of 400,000 VMs.
+- A lane's clock still goes by the queue, so long plans slow it, and a silent host is noticed late. Only a refresh needs that. The wait for a report could go by the lane alone.
 - Both ends ping a connection each second, which is as often as an idle host reports. A longer interval would spare the lanes, but notice a dead peer later.
 
 ## A clock that stopped with the term
