@@ -45,7 +45,7 @@ Left as it is: a destination's agent that restarts just before the resume gives 
 | `kills/mirror.rs`: the outpacing guest, and what may be left | Stricter |
 | `kills/mirror.rs`: the frozen QEMU | The same assertion, at the mirror's connection. A destination's QEMU is killed in a seeding, but not frozen. |
 | `Kind::VhostUser` is `Kind::Streamed` | The same, but a mark now causes the fallback, and no longer a device. |
-| W2 | The refusal's test rightly went with the refusal, and the engine's `w2_` tests remain. `w2-discard.sh` is not in `make test`, and would pass if the engine refused the domain. One run reached its scenario, and the move was lost, with no wrong page. |
+| W2 | The refusal's test rightly went with the refusal, and the engine's `w2_` tests remain. `w2-discard.sh` is not in `make test`, and would have passed if the engine refused the domain; it now demands that move, and compares a digest. One run reached its scenario, and the move was lost, with no wrong page. |
 | `page_versions` and the fuzzed stage take a clean list after a restart | Looser by design: that guard against a wrong source is gone. A fresh stage still refuses one, and the models have both modes. |
 | The longest greeting | Stricter: it is now at the limit. |
 

@@ -127,3 +127,15 @@ Eight fresh seeds of 80 moves, at a load of 20 to 45. Five passed, and 637 of th
 In the other three (205194's move 25, 92874's 38 and 998253's 43) the move was refused at its start, with "libvirt migrates no domain that has a block job". That is SO11, and was not traced.
 The soak's judge takes a backup just before each move, and the controller refused from its host's last look, which can be 5 s old. We had suspected the partial scans of fc63b9c3, but those never pass over such a domain.
 `vm migrate` now waits, as it does for a VM that is settling, while the cause is one that passes by itself (`libvirt/job-just-ended.sh`).
+
+## With seeds
+
+The release build of 536d70be with the fix of KS2, at a load of 60 to 90. Eight fresh seeds of 63 moves: 6692, 7281, 286878, 331279, 409368, 425392, 538277 and 685769. Seven passed, and 502 of the 504 moves were right.
+
+| move of 538277 | what was wrong | cause | fix |
+| --- | --- | --- | --- |
+| 39 | The source started the guest on its old disks, so confirmed writes were missing (PD1). | Under the proxy, `virsh desc` came after the pause, so the source kept that definition. A completed move left the disks to its caller, whatever had become of the definition. | They are left only if no definition stays, or the caller has asked for one. Otherwise they are set aside, as under a controller. That also covers a definition that the destination could not take. `files/edited-in-handover.py` |
+| 55 | A failed move never ended. The guest ran on, and was listed as `leaving` (SP1). | A tenant's snapshot had waited for the job, and came before the spare bitmaps were removed. QEMU changes no stored bitmap of a read-only image, and the agent tried for ever. | A stored spare in such an image stays. Removing the spares before the job ends would only have narrowed the gap, since an agent can lose its job. `files/snapshot-as-a-move-fails.py` |
+
+On the same build, the 26 first reproductions of SS1, SS2, SS4 to SS10, DS1, FR1, FR4, SRE1, SRE3, SRE4 and SRE6 all ended well, DS1's two after 25 rounds each.
+Their first run was given up after three had failed in their set-up: their guest's source no longer fitted `machine.h`, and four of its lines were mended.

@@ -227,6 +227,10 @@ impl Leaving {
                 if self.qemu.as_ref().is_none_or(|own| *own == qemu) =>
             {
                 self.hear(has_left);
+                // The caller has not asked for that definition, which would start the guest on its old disks.
+                if keeps_definition && !self.keeps_definition {
+                    (self.is_callers, self.completed_in) = (false, None);
+                }
                 self.keeps_definition = keeps_definition;
                 // A guest that was to stay, and whose QEMU has ended, must have all put back.
                 self.id.take_if(|_| has_left || stage == Stage::Here);
@@ -297,5 +301,23 @@ mod tests {
             ledger.apply(entry);
         }
         assert_eq!(ledger.departure.unwrap().disks.len(), 1);
+    }
+
+    #[test]
+    fn disks_are_left_to_a_caller_beside_a_definition_only_if_it_has_asked_for_that() {
+        for is_wished in [true, false] {
+            let (stage, keeps_definition) = (Stage::HandedOver, is_wished);
+            let mut leaving =
+                Leaving { stage, keeps_definition, is_callers: true, ..Leaving::default() };
+            for _repeat in 0..2 {
+                leaving.apply(Entry::Completing("boot".into()));
+                leaving.apply(Entry::Concluded {
+                    qemu: String::new(),
+                    has_left: true,
+                    keeps_definition: true,
+                });
+                assert_eq!(leaving.completed_in.is_some(), is_wished);
+            }
+        }
     }
 }

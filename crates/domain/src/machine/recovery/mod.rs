@@ -169,8 +169,13 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
         Reclaim => stage == Some(Stage::HandedOver) && seen.has_later_qemu && !seen.is_blocked,
         Undefine => word == Some(true) && is_at_rest && !keeps_definition,
         KeepDefinition => word == Some(true) && is_at_rest && keeps_definition,
+        // A definition that stays against the caller's wish would start the guest on them.
         LeaveToCaller => {
-            stage == Some(Stage::HandedOver) && is_abandoned && seen.has_just_completed
+            let is_as_wished = keeps_definition || seen.definition != Definition::Lasting;
+            stage == Some(Stage::HandedOver)
+                && is_abandoned
+                && seen.has_just_completed
+                && is_as_wished
         }
         SetAsideDisks => stage == Some(Stage::HandedOver) && is_abandoned,
         SaveDefinition => stage == Some(Stage::Startable) && is_abandoned && seen.is_known,

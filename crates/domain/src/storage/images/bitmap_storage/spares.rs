@@ -36,6 +36,9 @@ struct Bitmap {
     /// The size of that node.
     #[serde(skip)]
     bytes: Value,
+    /// Whether that node is, as a backing image is.
+    #[serde(skip)]
+    is_read_only: bool,
     /// A block job's bitmap has none.
     #[serde(default)]
     name: String,
@@ -81,8 +84,8 @@ fn bitmaps(libvirt: &mut Connection, domain: &Domain) -> Result<Vec<Bitmap>, Err
         for bitmap in node["dirty-bitmaps"].as_array().into_iter().flatten() {
             let bitmap =
                 Bitmap::deserialize(bitmap).map_err(|it| Error::Monitor(it.to_string()))?;
-            let bytes = node["image"]["virtual-size"].clone();
-            all.push(Bitmap { node: node["node-name"].clone(), bytes, ..bitmap });
+            let (bytes, is_read_only) = (node["image"]["virtual-size"].clone(), node["ro"] == true);
+            all.push(Bitmap { node: node["node-name"].clone(), bytes, is_read_only, ..bitmap });
         }
     }
     Ok(all)
@@ -199,8 +202,13 @@ fn find_mark(domain: &Domain) -> Option<PathBuf> {
 fn next_transaction(all: &[Bitmap]) -> Option<Vec<Value>> {
     all.iter().find_map(|copy| {
         let original = |name| all.iter().find(|it| it.node == copy.node && it.name == name);
+        let is_own = [SPARE, REPLACEMENT].iter().any(|own| copy.name.starts_with(own));
+        // A snapshot has come first, and nothing that the image stores can be changed any more.
+        if copy.is_read_only {
+            return (is_own && !copy.persistent).then(|| copy.remove());
+        }
         // Its QEMU was killed.
-        if copy.inconsistent && [SPARE, REPLACEMENT].iter().any(|own| copy.name.starts_with(own)) {
+        if copy.inconsistent && is_own {
             return Some(copy.remove());
         }
         if let Some(name) = copy.name.strip_prefix(REPLACEMENT) {
