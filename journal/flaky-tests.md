@@ -200,3 +200,8 @@ Those that came first counted as a move's, so the copy yielded to itself for a m
 
 `a_guest_that_holds_its_first_lease_…` failed once at a load of 90: "b does not hold the lease". It read `/proc/locks` in several calls, and Linux finds its place in that table again by counting rows.
 So a row is skipped if any other test's QEMU drops a lock between two reads. We infer that cause; the failure was not reproduced. Both readers now ask virtlockd's own `fdinfo`. A unit test that read `/proc/net/unix` has fixed rows.
+
+## Large packets that were dropped too late
+
+`fault-drop-large` failed once, unpinned, at a load of 130. Its guest writes faster than the link, so the handover comes about 1.2 s after the move begins. The fault is due at 0.45 s, and fired at 1.18.
+The guest had by then been served 1,312 faults in postcopy, where a path that drops pages only stalls it. The workload still races that step, with 0.7 s to spare on cores of its own. It was not changed.
