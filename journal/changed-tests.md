@@ -183,3 +183,9 @@ The files' soak does not check that `vm resolve` removes a held source's variabl
 **`events/hard-reboot.sh`, in precopy,** raced its `virsh start` against the handover of the host that its `virsh destroy` had emptied. It won while the throttled link's queue delayed the controller by 2.5 s.
 The congestion window ended that queue, and the rollout then rightly said that a host which was handed over had VMs again. A `gate_hook` now holds the handover until the domain has moved, and the test also demands that handover.
 A second reader found it as strict. They found `a_run_outlasts_a_power_loss_…` slightly weaker since 2aec954a: it excuses any failure of the two hosts that it crashes, once they have been back, and not only one for that crash. That is not mended.
+
+**`proxy/admission.py uefi`** failed in about one run of ten under load. OVMF resets a guest of 32 MiB some 8 s after its start, which ended the domain just as the test's last move was forced through.
+The guest now has SeaBIOS in its flash, and writes 16 MiB a second against a limit of one. With the switch put off to 50 s, the move lasted until then. No second reader has seen this.
+
+**The way back after a restart** went by digests, and its test is gone with that behaviour ([KS2](keeping-seeds.md#when-an-old-disk-may-be-overwritten)). `without_its_bitmap_the_way_back_goes_by_digests` takes its place, and carries its planted bug.
+The seeds' soak no longer demands that a restarted guest's volume needs no zeroing, and demands that its old files stay. No second reader has seen these either.

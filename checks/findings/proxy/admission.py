@@ -74,9 +74,10 @@ def log(a, b):
 
 def uefi(a, b):
     path = "/var/lib/libvirt/qemu/nvram/web_VARS.fd"
-    firmware = "<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{}</nvram>"
-    define(b, "<kernel>.*</kernel>", firmware.format(path), "db"), define(a, "<kernel>.*</kernel>", firmware.format(""))
-    a.virsh("start web"), b.virsh("'start db; destroy db'")
+    # OVMF resets a guest of this size after some seconds, which would end it.
+    firmware = "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>{}</nvram>"
+    define(b, "(?=<kernel>)", firmware.format(path), "db"), define(a, "(?=<kernel>)", firmware.format(""))
+    a.start_guest(mib=32, hot_mib=16, writes_a_second=4000), b.virsh("'start db; destroy db'")
     b.sh(f"echo db-keys | dd of={path} bs=1k seek=200 conv=notrunc")
     xml = f"--xml {W}/shared/web.xml"
     wrong = refusals(a, b, MANNERS, "belongs to `db`", xml)
