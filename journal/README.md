@@ -288,6 +288,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SS9](bug-ss9-hard-reboot-counted-as-lost.md). A tenant's hard reboot counted as a lost VM.
 - [DK1](bug-dk1-zero-write-aborts-qemu.md). A zero write aborted QEMU under a blocking mirror.
 - [QH1, QH2](bug-qh1-nbd-server-ends-qemu.md). A client of its NBD server could hang or abort QEMU 7.2.
+- [LS1](bug-ls1-suspend-after-the-guard.md). A dead agent's pause can come after its guard has gone.
+- [BF1](bug-bf1-blank-file-stays.md). A blank file stayed if the destination's libvirtd died in the set-up.
+- [LB1](bug-lb1-backup-meets-the-mirror.md). A backup that meets a failed move's mirror can crash libvirtd 9.0.
 - [LK1](bug-lk1-mirror-ends-in-a-pause.md). After a mirror had failed in the pause, QEMU 7.2 could start no other.
 - [OS1](bug-os1-odd-size-aborts-qemu.md). Copying a raw file that ends within a block aborted QEMU.
 - [SS1](bug-ss1-restart-in-the-set-up.md). A restart in a move's set-up went unnoticed.

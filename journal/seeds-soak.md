@@ -48,12 +48,14 @@ A seed fixes what is drawn, but not the timing.
 
 **Five were not caught,** and are left out of `planted.py`:
 
-| bug | aimed moves | why not |
-| --- | --- | --- |
-| `FlushPassesWrites`, `OverlapsUnordered` | 24, 32 | They need a server that reorders requests. QEMU's hardly does, even with a backlog after `SIGSTOP`. |
-| `SeedNotFlushed` | 8 | Probably since a seed is written with direct I/O, and the sync of its record commits the same ext4's journal. |
-| `ResentZerosLeftOut` | 8 | The guest's zeroing is in the next bitmap, which sends that block again. |
-| `SeedWritesUnderMirror` | 8 | The mirror must free a cluster and use it again in the moment before it is held. |
+| bug | aimed moves | why not | the test of that rule |
+| --- | --- | --- | --- |
+| `FlushPassesWrites`, `OverlapsUnordered` | 24, 32 | They need a server that reorders requests. QEMU's hardly does, even with a backlog after `SIGSTOP`. | `write_back`'s property test, which plants both |
+| `SeedNotFlushed` | 8 | Probably since a seed is written with direct I/O, and the sync of its record commits the same ext4's journal. | The engine's `a_failed_write_or_flush_fails_every_later_pass` |
+| `ResentZerosLeftOut` | 8 | The guest's zeroing is in the next bitmap, which sends that block again. | `what_may_have_landed_goes_again_with_its_zeros` |
+| `SeedWritesUnderMirror` | 8 | The mirror must free a cluster and use it again in the moment before it is held. | `a_writer_shares_an_image_with_qemu_and_keeps_off_its_file_under_a_mirror` |
+
+The last three tests assert their rules, but no target runs them with the bug planted.
 
 **Wrong guesses.** A full disk was to show `FailedWriteForgotten`, but the watch on free space ends the move first; `chattr +i` on the open copy does show it.
 The bytes on the wire were to show that a seed was used, but with disks this small the guest's RAM and its own writes are a fifth of them or more. The agents' logs say it instead.
@@ -78,9 +80,23 @@ it prepared both hosts at once; it allowed one bitmap for each seed, where there
 | --- | --- | --- | --- |
 | 997199, 3.0 | 7.2 | The guest stopped in a write, and its QEMU never answered again. No fault had struck its host yet. A copy ahead had begun 0.6 s before, and the move was being set up. The disk was qcow2 with subclusters and `detect_zeroes`. | [QH1](bug-qh1-nbd-server-ends-qemu.md), since fixed |
 | 997199, 0.4 and 707667, 4.4 | 7.2 | "Need a root block node", in the move after one that had ended at its Suspend. Both domains had LUKS. | [LK1](bug-lk1-mirror-ends-in-a-pause.md), since fixed |
-| 585819, 3.1 | | A volume was refused as not blank after its host's power cut. | A loop device's name does not outlast a boot. Why the soak's dry run had not shown that is not known. |
+| 585819, 3.1 | | A volume was refused as not blank after its host's power cut. | A loop device's name does not outlast a boot. The soak's dry run had come too early to show that. |
 | 397824, 2.5 | | A file could not be removed. | The soak's: `chattr -i` was lost in a power cut. |
 | 174455, 4.0 | | A base had gone. | The soak's: it was not synced before a power cut. |
 
-Seed 737185 ended early, since the soak took a locked base for a failure of its set-up, and 997199 was stopped before its last moves. Those three mistakes are mended, and the soak has not run since.
+Seed 737185 ended early, since the soak took a locked base for a failure of its set-up, and 997199 was stopped before its last moves. Those three mistakes are mended.
 Three seeds of `soak.py`, of 34 moves each, passed on a build with seeds from before the last fixes.
+
+## The second thousand
+
+`make seeds-soak`, with the tests' profile, on 12 cores at a load of 50 to 100, after the fixes of QH1 and LK1. **It did not pass:** 10 of 16 seeds did, and of 1,039 moves eight were wrong.
+763 moved, 199 stayed, and in 69 a fault ended the guest. No move made a block wrong or lost a flush, in 1.7 million requests. Neither QH1 nor LK1 came again.
+
+| seed, move | what was wrong | cause |
+| --- | --- | --- |
+| 451654, 6.4 | The guest stayed paused on its source. | [LS1](bug-ls1-suspend-after-the-guard.md), open |
+| 451654, 7.0 | A blank file stayed on the destination. | [BF1](bug-bf1-blank-file-stays.md), fixed |
+| 22607, 8.5 | 48 blocks of an encrypted qcow2 disk read as noise, after its QEMU was killed on the source. | QEMU's own: it punches a discarded cluster out before it stores the tables. `qemu-io` alone shows that. The judge now allows it for such a disk, until the next flush. |
+| 375697, 7.5 | The move was refused, for a base that the soak had changed on the destination. | That is right once libvirtd has restarted, since its XML then lists the base. The soak now demands the refusal, and mends the base. |
+| 375697, 4.0; 672336, 2.3; 115459, 10.2 | The order, or the dry run before it, was refused since a host did not answer. | The soak's: the controller noticed a cut only after it had ended. The soak now waits for fresh reports. |
+| 118648, 9.4 | A copy ahead was refused for lack of space. | The soak's: the controller had yet to hear that the disk was freed. |

@@ -41,6 +41,8 @@ class Blocks:
         self.in_doubt: dict[int, set[int]] = {}
         self.discarded: dict[int, set[int]] = {}
         self.unflushed: dict[int, set[int]] = {}
+        # QEMU punches a freed cluster out of a qcow2 file before it stores the tables. Until then an encrypted one would read as noise.
+        self.frees_to_noise = False
 
     def change(self, first: int, values: list[int], is_answered: bool = True) -> None:
         for block, value in enumerate(values, first):
@@ -56,6 +58,11 @@ class Blocks:
         """A device may ignore a discard, and its copy need not, so until its next write the block may read either way."""
         for block in range(first, first + count):
             self.discarded[block] = self.allowed(block) | {0}
+
+    def free(self, first: int, count: int) -> None:
+        """Call it for a discard, or a write of zeros."""
+        for block in range(first, first + count * self.frees_to_noise):
+            self.unflushed.setdefault(block, set()).add(TORN)
 
     def restart(self) -> None:
         for block, older in self.unflushed.items():
@@ -104,6 +111,8 @@ class BlockLedger(Ledger):
         self.requests += answer == "ok"
         if answer == "failed":
             self.failed.add(f"disk {disk}")
+        if kind in ("discard", "zero"):
+            blocks.free(first, count)
         if kind == "discard":
             blocks.discard(first, count)
         elif kind != "flush":

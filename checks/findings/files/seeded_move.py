@@ -23,6 +23,7 @@ QMP = ["block-dirty-bitmap-add", "block-dirty-bitmap-disable", "block-dirty-bitm
 QMP += ["blockdev-mirror", "job-pause", "job-resume", "block-job-cancel"]
 IN_THE_SEED, BEFORE_THE_PAUSE = "the seed", "Suspend"
 MOMENTS = [IN_THE_SEED] * 8 + [BEFORE_THE_PAUSE] * 3 + QMP + [*CALLS, *SIGHTS[1:]]
+REPORT_TIMEOUT_S = 3
 BY_BITMAP, BY_DIGESTS = "a seed, by its bitmap", "a seed, by digests"
 # What can befall a host at any time, and what only a move can meet.
 MISHAPS = ["kill agent", "kill libvirtd", "power cut", "full disk", "cut", "reset connections", "failing writes"]
@@ -83,6 +84,7 @@ class SeededMove(Move):
 
     def copy_ahead(self) -> subprocess.Popen[str]:
         self.await_listed("running")
+        wait(lambda: "of disk to spare" not in sh(f"{DECANT} host drain {self.source.name} --dry-run", check=False), 60, "the controller to see a freed disk")
         # A host that is prepared for its own drain takes no seed.
         if self.destination.is_prepared:
             sh(f"{DECANT} preparation cancel", check=False)
@@ -117,11 +119,26 @@ class SeededMove(Move):
         host.cut(False)
         host.free_disk()
         host.revive()
+        if kind in ("cut", "power cut"):
+            self.await_reports()
         if not self.source.qemu(self.name):
             self.domain.start_or_fail()
         elif kind == "full disk":
             self.source.virsh(f"resume {self.name}", check=False)
         self.kinds.add(f"before: {kind}")
+
+    def await_reports(self) -> None:
+        """The controller may notice a silence only after it has ended. A host that passes for longer than that takes has reported since."""
+        doubted_at = time.time()
+
+        def have_come() -> bool:
+            nonlocal doubted_at
+            if not all(host["reachable"] for host in json.loads(sh(f"{DECANT} host list --json"))):
+                doubted_at = time.time()
+            time.sleep(0.2)
+            return time.time() - doubted_at > REPORT_TIMEOUT_S + 1
+
+        wait(have_come, 60, "the controller to hear from its hosts")
 
     def await_listed(self, state: str) -> None:
         def is_listed() -> bool:
@@ -132,6 +149,7 @@ class SeededMove(Move):
 
     def make_places(self) -> None:
         """A volume or an encrypted image must exist, and be blank unless it holds the guest's own old copy."""
+        self.mend_listed_bases()
         given = [disk for disk in self.domain.local if disk.is_volume or disk.is_encrypted]
         for disk in given:
             if not disk.is_volume and not self.destination.path(disk.path).exists():
@@ -149,6 +167,20 @@ class SeededMove(Move):
             elif self.domain.has_foreign_volume and "holds other data" not in said:
                 raise Violation(f"a move would overwrite a volume that someone has written to: {said[-200:]}")
             self.domain.has_foreign_volume = False
+
+    def mend_listed_bases(self) -> None:
+        """A libvirtd that has restarted lists a disk's base in the XML that it sends, so the destination must have the same."""
+        for base in (disk.base for disk in self.domain.local if disk.base.startswith(IMAGES)):
+            own, theirs = self.source.path(base), self.destination.path(base)
+            if own.read_bytes() != theirs.read_bytes() and base in self.source.virsh(f"dumpxml --migratable {self.name}"):
+                self.await_listed("running")
+                said = sh(f"{DECANT} vm migrate {self.name} --to {self.destination.name} --dry-run", check=False)
+                if "cannot" not in said:
+                    raise Violation(f"the guest would be opened on another base: {said[-200:]}")
+                theirs.write_bytes(own.read_bytes())
+                self.destination.sync()
+                self.domain.precious |= digests([theirs])
+                self.kinds.add("a base made equal by hand")
 
     def prepare(self) -> str:
         order = super().prepare()

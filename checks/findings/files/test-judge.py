@@ -159,8 +159,9 @@ class Files(unittest.TestCase):
 class Blocks(unittest.TestCase):
     """A disk of three blocks that hold a, b and c."""
 
-    def scan(self, requests: list[str], found: list[int], restarts: bool = False) -> None:
+    def scan(self, requests: list[str], found: list[int], restarts: bool = False, is_encrypted: bool = False) -> None:
         it = BlockLedger([[0xA, 0xB, 0xC]])
+        it.disks[0].frees_to_noise = is_encrypted
         lines = [f"{count:x} {request}" for count, request in enumerate(requests + ["idle"] * (not restarts))]
         it.read("\nboot\n" + "\n".join(lines + ["boot", "0 scanned"] * restarts) + "\n")
         it.disks[0].judge("vda", found)
@@ -189,6 +190,13 @@ class Blocks(unittest.TestCase):
         self.scan(["discard 0 0 2 0 ok"], [0, 0xB, 0xC])
         self.assert_wrong(["discard 0 0 2 0 ok"], [0xC, 0xB, 0xC])
         self.assert_wrong(["discard 0 0 1 0 ok", "write 0 0 1 10 ok"], [0, 0xB, 0xC])
+
+    def test_only_an_encrypted_block_whose_discard_a_crash_has_cut_short_may_be_noise(self):
+        discard, noise = "discard 0 0 1 0 ok", [TORN, 0xB, 0xC]
+        self.scan([discard], noise, restarts=True, is_encrypted=True)
+        self.assert_wrong([discard], noise, restarts=True)
+        self.assert_wrong([discard], noise, is_encrypted=True)
+        self.assert_wrong([discard, "flush 0 0 0 0 ok"], noise, restarts=True, is_encrypted=True)
 
 
 class Runs(unittest.TestCase):

@@ -28,6 +28,8 @@ class Writer(Domain):
         self.local = [Disk(name, index, kind, rng) for index, kind in enumerate(kinds)]
         self.disks, self.formats = {it.target: it.path for it in self.local}, {it.target: it.format for it in self.local}
         self.ledger = BlockLedger([disk.create(self.host, self.other(), rng) for disk in self.local])
+        for disk, blocks in zip(self.local, self.ledger.disks, strict=True):
+            blocks.frees_to_noise = disk.kind == "qcow2 with LUKS" and "discard='unmap'" in disk.driver
         self.console, self.bytes_read = Path(SHARED, f"{name}.console"), 0
         # The digests of files that must stay as they are, by their paths.
         self.precious = digests([host.path(disk.base) for host in hosts for disk in self.local if disk.base])

@@ -304,12 +304,13 @@ pub(crate) fn parse_document<'a>(text: &'a str, root: &str) -> Result<Document<'
     }
 }
 
-/// Whether `node` is the element `name`, in no namespace unless that begins with `qemu:`.
+/// Whether a `<disk>` or a `<controller>` names an I/O thread.
 pub(crate) fn has_io_thread(device: Node<'_, '_>) -> bool {
     child(device, "driver")
         .is_some_and(|it| it.has_attribute("iothread") || child(it, "iothreads").is_some())
 }
 
+/// Whether `node` is the element `name`, in no namespace unless that begins with `qemu:`.
 pub(crate) fn is_named(node: Node<'_, '_>, name: &str) -> bool {
     let (namespace, name) =
         name.strip_prefix("qemu:").map_or((None, name), |name| (Some(QEMU_NAMESPACE), name));

@@ -641,7 +641,13 @@ impl ArrivingDisks {
 impl Drop for ArrivingDisks {
     fn drop(&mut self) {
         for target in self.targets.iter().filter(|it| it.place == Place::Missing) {
-            if let Err(error) = target.remove_if_unused(&self.libvirt) {
+            // No guest has run on a target that is still listed, and libvirtd may be what has failed.
+            let removed =
+                target.remove_if_unused(&self.libvirt).or_else(|error| match target.is_as_made() {
+                    true => std::fs::remove_file(&target.real),
+                    false => Err(error),
+                });
+            if let Err(error) = removed {
                 tracing::warn!(path = ?target.real, %error, "leaving a blank file behind");
             }
         }

@@ -406,6 +406,11 @@ impl Target {
         file.set_len(self.wanted.bytes.saturating_add(bytes))
     }
 
+    /// Whether nobody has written to its file, or put another there, since it was made blank.
+    pub fn is_as_made(&self) -> bool {
+        write_stamp(&self.real).is_ok_and(|stamp| self.blank_at == Some(stamp))
+    }
+
     /// Removes a file that was made for a copy which never began.
     pub fn remove_if_unused(&self, libvirt: &Libvirt) -> io::Result<()> {
         let Some(made) = &self.found else { return Ok(()) };
