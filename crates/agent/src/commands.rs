@@ -214,6 +214,8 @@ impl Agent {
             entry.is_some_and(|entry| entry.kind == Kind::Libvirt && !entry.has_failed())
         };
         let doubt = self.strangers.doubt(is_listed, Instant::now());
+        let has_unscanned_domains =
+            scanned_us.is_none() && !self.strangers.unlisted_domains(is_listed).is_empty();
         // A host that may have unlisted guests must not be taken for empty, by any release.
         watermark.busy += usize::from(!host.knows_domains() || doubt.is_some());
         watermark.busy +=
@@ -260,6 +262,7 @@ impl Agent {
             vms,
             unlisted: if let Some(Doubt::Lasting(why)) = doubt { Some(why) } else { None },
             scanned_us,
+            has_unscanned_domains,
             migrations,
             never_ran,
             doubts,

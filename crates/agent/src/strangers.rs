@@ -168,10 +168,13 @@ impl Strangers {
     }
 
     /// `is_listed` says whether the inventory has a live domain of some name.
-    pub fn doubt(&self, is_listed: impl Fn(&str) -> bool, now: Instant) -> Option<Doubt> {
+    pub fn unlisted_domains(&self, is_listed: impl Fn(&str) -> bool) -> Vec<String> {
         let domains = self.domains().into_iter().map(|(name, _)| name);
-        let domains: Vec<_> =
-            domains.filter(|name| !is_listed(name) && !self.ignored.contains(name)).collect();
+        domains.filter(|name| !is_listed(name) && !self.ignored.contains(name)).collect()
+    }
+
+    pub fn doubt(&self, is_listed: impl Fn(&str) -> bool, now: Instant) -> Option<Doubt> {
+        let domains = self.unlisted_domains(is_listed);
         let forgotten: Vec<_> =
             domains.iter().filter(|it| self.is_forgotten(it)).cloned().collect();
         let processes = self.processes.lock().names.clone();

@@ -132,6 +132,9 @@ pub struct Report {
     /// lack what others have done to them since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scanned_us: Option<u64>,
+    /// Whether domains run here that `vms` lacks, since the agent has yet to make its first scan.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unscanned_domains: bool,
     /// The host's migrations in and out: all that are under way, and the latest that ended.
     pub migrations: Vec<Migration>,
     /// The moves that left a domain's definition here, and do not know what became of the VM.

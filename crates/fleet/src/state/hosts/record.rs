@@ -484,6 +484,11 @@ impl HostRecord {
             || !self.reachable && entry.state == VmState::Unknown
     }
 
+    /// Whether domains run here that the agent cannot name yet, as after a boot with autostart.
+    pub fn has_unscanned_domains(&self) -> bool {
+        self.report.as_ref().is_some_and(|it| it.has_unscanned_domains)
+    }
+
     /// Whether others may have put a domain here since the host last answered.
     pub fn is_silent_in_service(&self) -> bool {
         !self.reachable && self.may_hide_a_domain(0)

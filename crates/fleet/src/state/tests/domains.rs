@@ -51,6 +51,26 @@ fn a_domain_that_is_shut_off_is_forgotten_and_one_that_goes_down_with_its_host_h
 }
 
 #[test]
+fn a_domain_that_autostart_may_have_started_has_not_failed_before_its_hosts_first_scan() {
+    for is_started in [false, true] {
+        let mut script = with_a_domain(Some(MigrationEngine::Decant));
+        let (boot_id, vmms) = ("second".into(), vec!["libvirt".into()]);
+        let scanned = Report { boot_id, vmms, ..script.report("a", None, None) };
+        let mut first = Report { has_unscanned_domains: true, ..scanned.clone() };
+        first.watermark.busy = 1;
+        script.fleet.handle_report(first);
+        script.step();
+        assert_eq!(states(&script), [VmState::Unknown]);
+        assert!(script.fleet.destroy_failed_vm("web").is_err());
+
+        let vms = Vec::from_iter(is_started.then(|| domain("a", "1", None, VmState::Running)));
+        script.fleet.handle_report(Report { vms, ..scanned });
+        script.step();
+        assert_eq!(states(&script), [if is_started { VmState::Running } else { VmState::Failed }]);
+    }
+}
+
+#[test]
 fn a_domain_that_vanishes_is_unknown_until_each_host_that_could_have_it_has_looked() {
     for (is_noticed_late, has_moved) in [(false, false), (false, true), (true, false)] {
         let mut script = with_a_domain(Some(MigrationEngine::Decant));

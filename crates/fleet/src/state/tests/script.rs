@@ -96,6 +96,7 @@ impl Script {
             seeds: None,
             engine_refusals: Vec::new(),
             scanned_us: None,
+            has_unscanned_domains: false,
             untidy: Vec::new(),
             never_ran: Vec::new(),
             doubts: Vec::new(),

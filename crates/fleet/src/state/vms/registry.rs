@@ -257,6 +257,10 @@ impl Fleet {
             }
             _ if vm.state == VmState::Failed || has_vanished(&vm) => return vm,
             Some(host) if host.has_yet_to_tell_of(&vm) => return vm,
+            Some(host) if vm.spec.vmm == LIBVIRT && host.has_unscanned_domains() => {
+                let reason = format!("host `{name}` runs domains that its agent has yet to list");
+                return Vm { state: VmState::Unknown, reason: Some(reason), ..vm };
+            }
             Some(_) => (self
                 .why_lost_after_resume(&vm.spec.name, vm.epoch)
                 .filter(|_| vm.state == VmState::Held))
