@@ -554,6 +554,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [TP1](bug-tp1-empty-tpm-state.md). A destination's power cut left an empty TPM state.
 - [PD1, SP1](files-soak.md#with-seeds). Under the proxy, an edited definition started a guest on its old disks. A snapshot kept a failed move from ending.
 - [KS2](keeping-seeds.md#when-an-old-disk-may-be-overwritten). An old disk was overwritten though its guest had been restored from an older backup.
+- [FS1](bug-fs1-failed-before-the-first-scan.md). Running domains were called `failed` before their agent's first scan.
 - [RQ9](bug-rq9-cut-off-leader-stays.md). A leader that was cut off from all agents led for longer than 10 s.
 - [SO1](bug-so1-restarted-checkpoint-never-moves.md). A domain with a checkpoint of a shared disk could not move after a restart.
 - [SO2](bug-so2-give-back-spoils-checkpoints.md). A guest that was given back lost the checkpoints of its shared disks.
