@@ -139,3 +139,12 @@ The release build of 536d70be with the fix of KS2, at a load of 60 to 90. Eight 
 
 On the same build, the 26 first reproductions of SS1, SS2, SS4 to SS10, DS1, FR1, FR4, SRE1, SRE3, SRE4 and SRE6 all ended well, DS1's two after 25 rounds each.
 Their first run was given up after three had failed in their set-up: their guest's source no longer fitted `machine.h`, and four of its lines were mended.
+
+## After PD1 and SP1
+
+A debug build with both fixes, at a load of 100 to 140. Eight fresh seeds of 63 moves: 161434, 263151, 270261, 376507, 759600, 882617, 916297 and 967522. Six passed, and 502 of the 504 moves were right. No write was lost. Neither of the other two is fixed, or has a test.
+
+| seed, move | what was wrong | what the logs show |
+| --- | --- | --- |
+| 270261, 43 | A checkpoint of the shared disk was broken, so libvirt refused an incremental backup (SP2). | The destination's QEMU was killed in Finish, and the guest was given back. A tenant's snapshot had waited for the job. It probably made the image read-only before the spare could take the broken bitmap's place. Before SP1's fix that would also have kept the move from ending. The repair would have to come before the job ends. |
+| 759600, 62 | A guest was left off after `virsh reboot` (SP3). | It powered off just as QEMU's stream began. The job was to give way, but libvirt's Perform had not aborted 30 s later, when libvirt's own reboot timed out on it. Why it did not abort is not known. |
