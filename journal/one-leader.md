@@ -99,6 +99,7 @@ All runs are `scale --hosts 10000 --brief` in a release build, with a raised pri
 | The queue, hashed hosts and copies, one thread for views | 2, 3 | 66, 83 | 4.6, 4.5 s | 0, 0 | 10.4, 7.9 s | 11.8, 12.5 s |
 | And eight lanes, a planner that rests less, a save with one wait fewer | 3 | 63 | 9.5 s | 0 | 5.4 s | 11.2 s |
 | And small futures | 4 | 131 | 40 s | 8,058 | 9.0 s, of only 33 | 25.1 s |
+| The same again | 4 | 88 | 10.5 s | 119 | 8.3 s | 14.5 s |
 
 | change | what is known of it by itself |
 | --- | --- |
@@ -112,7 +113,8 @@ All runs are `scale --hosts 10000 --brief` in a release build, with a raised pri
 **Wrong on the way.** `saved` first read its count from that copy too. But a job of the queue answers before the copy is renewed, so a caller could have missed a change that it had just seen. Only an order's own save reads the copy.
 
 **At a load of 131 the leader fell behind again.** No core was idle, and the controllers got 1.7 where they had taken 2.2, so we put it down to that. It blamed no healthy host, and caught up.
-But we have not ruled out the eight lanes, which let twice as many moves start at once.
+But we have not ruled out the eight lanes, which let twice as many moves start at once: at a load in the 80s, four lanes had no late command, and noticed the rack sooner.
+The two should be timed in turn on an idle machine, where none of this has run.
 
 **The aims of 2 s and 10 s are not shown at 10,000 hosts.** What is left, from profiles at that load:
 
