@@ -163,6 +163,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [No postcopy in a call that is passed on](no-postcopy-when-passed-on.md).
 - [The checks from outside at 97772a54, and after its fixes](record-at-97772a54.md).
 - [The checks from outside up to 66ae006c](record-at-66ae006c.md).
+- [The checks from outside at 74fdd66f](record-at-74fdd66f.md), and a second reading of the tests that had changed.
 
 ## Bugs
 
