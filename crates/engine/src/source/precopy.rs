@@ -190,8 +190,8 @@ pub fn run(
         mirror,
         ration: Ration::new(this.attempt().parameters),
         policy: Policy::new(this.attempt().parameters, data_pages),
-        sampler: Sampler::new(&data, block_bytes, began, |page, into| {
-            outbox.reader.copy(page, into)
+        sampler: Sampler::new(&data, block_bytes, began, |pages, into| {
+            outbox.reader.copy(pages, into)
         }),
         round: Round::FIRST,
         scan: Duration::MAX,
@@ -281,7 +281,7 @@ impl Precopy<'_> {
             }
             if is_due || Instant::now() >= due_at {
                 let began = Instant::now();
-                self.sampler.update(began, |page, into| self.outbox.reader.copy(page, into));
+                self.sampler.update(began, |pages, into| self.outbox.reader.copy(pages, into));
                 if let Some(reason) = self.check_convergence(progress.is_drained, None)? {
                     return Ok(reason);
                 }

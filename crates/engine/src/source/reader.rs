@@ -1,6 +1,7 @@
 //! Reads the pages of the source's guest RAM. It is thread-safe.
 
 use std::path::PathBuf;
+use std::slice::from_mut;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -139,12 +140,13 @@ impl Reader {
         Run { span, fill: if is_hole { Fill::Zero } else { Fill::Data } }
     }
 
-    /// Copies a page that is not known to be a hole, for statistics. A failure leaves anything there.
-    pub fn copy(&self, page: Page, into: &mut [u8; PAGE_BYTES]) {
-        _ = match self.is_mapped {
-            true => self.ram.read(Span::page(page), into),
-            false => self.ram.read_sparse(&[Span::page(page)], into),
-        };
+    /// Copies pages that are not known to be holes, for statistics. A failure leaves anything there.
+    pub fn copy(&self, pages: &[Page], into: &mut [[u8; PAGE_BYTES]]) {
+        let spans = Vec::from_iter(pages.iter().map(|&page| Span::page(page)));
+        match self.is_mapped {
+            true => spans.iter().zip(into).for_each(|(&span, into)| _ = self.ram.read(span, into)),
+            false => _ = self.ram.read_sparse(&spans, into.as_flattened_mut()),
+        }
     }
 
     /// Reads a batch into a frame's body, with deltas if there is an encoder. `on_read` sees each
@@ -179,7 +181,9 @@ impl Reader {
             })
         };
         read.inspect_err(|error| _ = self.failed.get_or_init(|| error.to_string()))?;
-        reading.into_iter().for_each(|it| it.finish(|page, into| self.copy(page, into)));
+        reading
+            .into_iter()
+            .for_each(|it| it.finish(|page, into| self.copy(&[page], from_mut(into))));
         if let Some(encoder) = encoder.filter(|_| Sabotage::TagFromLivePage.is_on()) {
             self.tag_live_pages(batch, encoder);
         }
@@ -219,7 +223,7 @@ impl Reader {
         std::thread::sleep(Duration::from_micros(200));
         let (data, mut live) = (batch.runs.iter().filter(|run| run.fill == Fill::Data), [0; _]);
         for page in data.flat_map(|run| run.span.split(1)) {
-            self.copy(page.start, &mut live);
+            self.copy(&[page.start], from_mut(&mut live));
             encoder.encode(batch, page.start, Some(&live), None);
         }
     }

@@ -33,10 +33,12 @@ const HEAT_WINDOWS: [usize; 3] = [5, 21, 85];
 /// [`Sampler::is_nursery`] looks at this many samples around a chunk.
 const NEIGHBOURS: usize = 5;
 
+/// Pages that are read at once. A domain's take two system calls, however many they are.
+const READ_PAGES: usize = 16;
+
 type Contents = [u8; PAGE_BYTES];
 
 struct Sample {
-    page: Page,
     copy: Contents,
     /// How often the page was found changed; `bytes` is the total size of its changed blocks.
     changes: u64,
@@ -70,20 +72,18 @@ impl Sampler {
         data: &[Span],
         block_bytes: usize,
         now: Instant,
-        read: impl Fn(Page, &mut Contents),
+        read: impl Fn(&[Page], &mut [Contents]),
     ) -> Self {
         let pages: u64 = data.iter().map(|span| u64::from(span.len())).sum();
         let count = (pages / SMALL_GUEST_STRIDE).clamp(SAMPLES / 2, SAMPLES);
         // An odd stride does not fall in step with the guest's own power-of-two alignments.
         let stride = pages.div_ceil(count).max(MIN_STRIDE) | 1;
-        let sample = data.iter().flat_map(|span| span.pages()).step_by(narrow(stride));
-        let mut samples: Vec<_> = sample
-            .map(|page| Sample { page, copy: [0; PAGE_BYTES], changes: 0, bytes: 0 })
-            .collect();
-        samples.iter_mut().for_each(|sample| read(sample.page, &mut sample.copy));
+        let pages = Vec::from_iter(data.iter().flat_map(|it| it.pages()).step_by(narrow(stride)));
+        let mut samples = Vec::with_capacity(pages.len());
+        read_each(&pages, read, |_, &copy| samples.push(Sample { copy, changes: 0, bytes: 0 }));
         Self {
             changed_before: vec![0; samples.len() + 1],
-            pages: samples.iter().map(|sample| sample.page).collect(),
+            pages,
             samples,
             stride,
             block_bytes,
@@ -93,22 +93,21 @@ impl Sampler {
     }
 
     /// Compares the pages with their copies, if that is due.
-    pub fn update(&mut self, now: Instant, read: impl Fn(Page, &mut Contents)) {
+    pub fn update(&mut self, now: Instant, read: impl Fn(&[Page], &mut [Contents])) {
         if now < self.compared + INTERVAL {
             return;
         }
         self.compared = now;
-        let mut live = [0; PAGE_BYTES];
-        for Sample { page, copy, changes, bytes } in &mut self.samples {
-            read(*page, &mut live);
-            if live != *copy {
+        read_each(&self.pages, read, |index, live| {
+            let Sample { copy, changes, bytes } = &mut self.samples[index];
+            if live != copy {
                 let blocks = live.chunks(self.block_bytes).zip(copy.chunks(self.block_bytes));
                 *bytes +=
                     (blocks.filter(|(live, copy)| live != copy).count() * self.block_bytes) as u64;
                 *changes += 1;
-                *copy = live;
+                *copy = *live;
             }
-        }
+        });
         for (index, sample) in self.samples.iter().enumerate() {
             self.changed_before[index + 1] =
                 self.changed_before[index] + u32::from(sample.changes > 0);
@@ -175,6 +174,20 @@ impl Sampler {
     }
 }
 
+/// Gives `take` the place and the contents of each of `pages`, in order.
+fn read_each(
+    pages: &[Page],
+    read: impl Fn(&[Page], &mut [Contents]),
+    mut take: impl FnMut(usize, &Contents),
+) {
+    let mut buffer = vec![[0; PAGE_BYTES]; READ_PAGES];
+    for (first, pages) in (0..).step_by(READ_PAGES).zip(pages.chunks(READ_PAGES)) {
+        let copies = &mut buffer[..pages.len()];
+        read(pages, copies);
+        (first..).zip(copies).for_each(|(index, copy)| take(index, copy));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -185,9 +198,11 @@ mod tests {
         let began = Instant::now();
         let guest_at = |second: u8| {
             let hot = hot.clone();
-            move |page: Page, into: &mut Contents| {
-                assert!(data.iter().any(|span| span.pages().contains(&page)));
-                into[250..260].fill(if hot.contains(&page) { second } else { 0 });
+            move |pages: &[Page], copies: &mut [Contents]| {
+                for (page, into) in pages.iter().zip(copies) {
+                    assert!(data.iter().any(|span| span.pages().contains(page)));
+                    into[250..260].fill(if hot.contains(page) { second } else { 0 });
+                }
             }
         };
         for (block_bytes, share) in [(256, 0.125), (PAGE_BYTES, 1.0)] {
