@@ -25,6 +25,11 @@ const MEMORY: u32 = 64;
 /// Up to this level a codec takes less CPU time than the bytes that it saves would, on either host.
 const CHEAPEST: Level = Level::WideLz(Effort::Low);
 
+/// A level above this one takes so long that the link would idle, once the backlog has gone. So it also needs
+/// the latest reading to be no more than `FADED` times too short. Each handover makes such a passing backlog.
+const STEADY: Level = Level::WideLz(Effort::Medium);
+const FADED: u32 = 4;
+
 /// Sockets hold only a few milliseconds, however many cores are idle. So a backlog counts up to this many
 /// times over while the workers use only that part of their cores.
 const MAX_GAIN: f64 = 4.0;
@@ -79,10 +84,13 @@ impl CodecChoice {
             () if self.zstd_credit < 1.0 => Level::WideLz(Effort::High),
             () => Level::Zstd(u8::MAX),
         };
-        let has_time = |&level: &Level| self.backlog >= backlog_for(level, body_bytes);
-        let chosen = self.allowed().rfind(has_time);
         let spare = (cores.budget as f64 / cores.running.max(1) as f64).clamp(1.0, MAX_GAIN);
         let reading = queues.link.saturating_sub(queues.destination).mul_f64(spare);
+        let has_time = |&level: &Level| {
+            let needed = backlog_for(level, body_bytes);
+            self.backlog >= needed && (level <= STEADY || reading * FADED >= needed)
+        };
+        let chosen = self.allowed().rfind(has_time);
         self.backlog = self.backlog - self.backlog / MEMORY + reading / MEMORY;
         match chosen {
             Some(_) => self.frames_since_level = 0,
@@ -185,6 +193,14 @@ mod tests {
             let before = settled(choice, FRAME, queues(1200, 0));
             assert!((0..15).all(|_| choice.choose(FRAME, queues(link_us, 0), BUSY) == before));
         }
+    }
+
+    #[test]
+    fn a_backlog_that_has_gone_brings_no_slow_level() {
+        let choice = &mut ours();
+        assert_eq!(settled(choice, FRAME, queues(20_000, 0)), Some(Zstd(3)));
+        let levels = [3000, 1000, 500, 0].map(|us| choice.choose(FRAME, queues(us, 0), BUSY));
+        assert_eq!(levels, [Zstd(3), Zstd(1), WideLz(High), WideLz(Medium)].map(Some));
     }
 
     #[test]
