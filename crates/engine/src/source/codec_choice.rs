@@ -151,7 +151,7 @@ mod tests {
     use super::*;
 
     const FRAME: usize = MAX_FRAME_BYTES;
-    const BUSY: Supply = Supply { budget: 8, running: 8, is_crowded: false };
+    const BUSY: Supply = Supply { budget: 8, running: 8, is_crowded: false, is_used_up: false };
 
     fn ours() -> CodecChoice {
         CodecChoice::new(&Format::ours(ZeroPages::Markers).features())

@@ -56,6 +56,9 @@ const LINK_POLL: Duration = Duration::from_micros(500);
 /// If under one page in this many that are sent is partly changed, deltas would save less than 2%.
 const SENT_PER_SMALL_WRITE: u64 = 50;
 
+/// Hashing this many pages takes about the CPU time of sending one. See journal/a-drain-of-real-memory.md.
+const HASHED_PER_SENT: u64 = 8;
+
 /// Comparing a chunk takes about as long as sending this many pages.
 const COMPARISON_COST_PAGES: u32 = 384;
 
@@ -288,7 +291,7 @@ impl Precopy<'_> {
                 if let Some(deltas) = self.deltas.filter(|_| progress.sent > FIRST_GAP) {
                     let pages = self.sampler.partly_changed_pages();
                     deltas.budget_for_small_writes(pages);
-                    deltas.expect_small_writes(pages > progress.sent / SENT_PER_SMALL_WRITE);
+                    deltas.expect_small_writes(pages > progress.sent / self.sent_per_delta());
                 }
                 let wait = match self.policy.tracking.is_finishing() {
                     // The finish sends few pages, and each moment by which it overruns costs the guest work.
@@ -447,6 +450,11 @@ impl Precopy<'_> {
             Decision::Continue => {}
         }
         Ok(None)
+    }
+
+    /// How many pages of the first round are worth hashing for one later delta.
+    fn sent_per_delta(&self) -> u64 {
+        if self.outbox.seat.supply().is_used_up { HASHED_PER_SENT } else { SENT_PER_SMALL_WRITE }
     }
 
     /// Reserves the link, and waits for it to be cleared down to `max_queue`. Gives the time that it waited.

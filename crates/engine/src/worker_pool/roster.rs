@@ -90,6 +90,8 @@ pub struct Roster {
     cores: usize,
     /// How many of them nothing but the workers has use for.
     free_cores: f64,
+    /// See [`Supply::is_used_up`].
+    is_used_up: bool,
     /// Until when each handover holds other moves back.
     claims: Vec<Instant>,
 }
@@ -98,7 +100,7 @@ pub struct Roster {
 impl Roster {
     pub fn new(cores: usize) -> Self {
         let (seats, last_seat, claims) = Default::default();
-        Self { seats, last_seat, cores, free_cores: cores as f64, claims }
+        Self { seats, last_seat, cores, free_cores: cores as f64, is_used_up: false, claims }
     }
 
     pub fn open(&mut self, rank: Rank) -> SeatId {
@@ -123,6 +125,7 @@ impl Roster {
         // A worker also waits for locks, so it takes more than one to fill the last idle core.
         let cores = used + idle + (2.0 * idle).min(SURPLUS);
         self.free_cores = cores.min(self.cores as f64);
+        self.is_used_up = 2.0 * used >= self.cores as f64 && 4.0 * idle < self.cores as f64;
     }
 
     pub fn claim(&mut self, until: Instant) {
@@ -219,7 +222,7 @@ impl Roster {
         let (budget, cores) = (self.budget(), self.cores as f64);
         let shares_cores = self.free_cores + SLIVER < cores.min(budget as f64);
         let is_crowded = shares_cores && self.free_cores > UNNOTICED * cores;
-        Supply { budget, running: self.running(), is_crowded }
+        Supply { budget, running: self.running(), is_crowded, is_used_up: self.is_used_up }
     }
 
     /// Whether none of the seat's workers is in a task.
@@ -245,6 +248,8 @@ pub struct Supply {
     pub running: usize,
     /// So few cores are idle that the workers take time from tenants.
     pub is_crowded: bool,
+    /// The workers take most of the cores, and few are idle. CPU time is then what a drain waits for.
+    pub is_used_up: bool,
 }
 
 #[cfg(test)]
@@ -314,6 +319,16 @@ mod tests {
             [20.0, 40.0, 10.0, 0.0].map(&mut settle),
             [(20, false), (8, true), (30, false), (40, false)]
         );
+    }
+
+    #[test]
+    fn the_cores_are_used_up_only_if_few_idle_and_it_is_the_workers_that_take_them() {
+        let is_used_up = |(idle, used)| {
+            let mut roster = Roster::new(8);
+            roster.on_cores_counted(idle, used);
+            roster.supply().is_used_up
+        };
+        assert_eq!([(1.0, 6.0), (3.0, 4.0), (0.0, 2.0)].map(is_used_up), [true, false, false]);
     }
 
     #[test]
