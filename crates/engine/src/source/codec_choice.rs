@@ -27,6 +27,7 @@ const CHEAPEST: Level = Level::WideLz(Effort::Low);
 
 /// A level above this one takes so long that the link would idle, once the backlog has gone. So it also needs
 /// the latest reading to be no more than `FADED` times too short. Each handover makes such a passing backlog.
+/// The fastest level that both hosts have goes by the average alone.
 const STEADY: Level = Level::WideLz(Effort::Medium);
 const FADED: u32 = 4;
 
@@ -88,7 +89,8 @@ impl CodecChoice {
         let reading = queues.link.saturating_sub(queues.destination).mul_f64(spare);
         let has_time = |&level: &Level| {
             let needed = backlog_for(level, body_bytes);
-            self.backlog >= needed && (level <= STEADY || reading * FADED >= needed)
+            let is_steady = level <= STEADY.max(self.ladder[0]);
+            self.backlog >= needed && (is_steady || reading * FADED >= needed)
         };
         let chosen = self.allowed().rfind(has_time);
         self.backlog = self.backlog - self.backlog / MEMORY + reading / MEMORY;
@@ -201,6 +203,8 @@ mod tests {
         assert_eq!(settled(choice, FRAME, queues(20_000, 0)), Some(Zstd(3)));
         let levels = [3000, 1000, 500, 0].map(|us| choice.choose(FRAME, queues(us, 0), BUSY));
         assert_eq!(levels, [Zstd(3), Zstd(1), WideLz(High), WideLz(Medium)].map(Some));
+        let only_zstd = &mut CodecChoice::new(&["zstd".into()].into());
+        assert_eq!(only_zstd.choose(FRAME, queues(0, 0), BUSY), Some(Zstd(1)));
     }
 
     #[test]
