@@ -75,6 +75,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Judging a path by one trial, and sharing a destination](one-trial.md) among its sources; [why moves starved in the link's model](starvation.md).
 - [The start of a move, and where lost work comes from](fixed-costs.md): a slow random generator, and two leads that were wrong.
 - [What a small move costs besides its bytes](small-moves.md), and why other moves go on through a long pause.
+- [Why a drain of real memory is slower than in 0.3.0](a-drain-of-real-memory.md): the profile, nine tries that failed, and what bounds each bar.
 - [Where a drain's time goes at 100 Gbit/s](a-drain-at-100-gbit.md): the roofline, the passes over each byte, and two aims that are missed.
 - [A move's bulk streams serve the next](kept-streams.md), and [a retry sends only what differs](resuming-a-failed-attempt.md).
 - [Where a drain's CPU time goes](cpu-time-of-a-drain.md) on a Zen 3, and why fewer handshakes do not shorten it.

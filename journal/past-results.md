@@ -5,6 +5,63 @@ The results page as it stood at 39a7c91, with every run of every commit that was
 Everything here is from **one machine** at a time, with hosts as network namespaces. [results-multi-host.md](#past-results) has separate machines.
 The first release's two machines were otherwise idle virtual ones with 32 vCPUs and 125 GiB, whose hosts have other tenants: a Xeon with VAES and Linux 7.3, and an older EPYC with Linux 6.18.
 
+## During 0.4.0
+
+Twelve domains, on an idle Zen 3, before [the last work on real memory](a-drain-of-real-memory.md). virsh's rows are medians of three from an earlier day.
+
+| memory and link | mover | time, s | ratio | pause, ms | lost work, s |
+| --- | --- | --- | --- | --- | --- |
+| Random, 25 Gbit/s | decant | 9.96 | 1.22 | 73 | 0.42 |
+| | 0.3.0 | 9.94 | 1.22 | 58 | 0.48 |
+| | virsh | 13.98 | 1.73 | 289 | 0.89 |
+| Random, 100 Gbit/s | decant | 6.10, 6.34, 6.49 | 2.98, 3.13, 3.20 | 82, 55, 99 | 0.26, 0.48, 0.55 |
+| | 0.3.0 | 6.32, 6.36 | 3.10, 3.12 | 70, 60 | 0.86, 0.87 |
+| | virsh | 13.58 | 6.69 | 338 | 1.51 |
+| Real, 25 Gbit/s | decant | 8.30, 8.49, 8.56, 8.63 | 1.02, 1.04, 1.06, 1.06 | 67, 59, 80, 88 | 0.77, 0.49, 0.75, 0.75 |
+| | 0.3.0 | 7.48, 7.79, 8.06, 9.08 | 0.92, 0.96, 0.99, 1.12 | 58, 74, 63, 60 | 0.68, 1.46, 0.65, 0.71 |
+| | virsh | 15.89 | 1.95 | 348 | 1.60 |
+
+**With real memory decant is 8% slower than 0.3.0.** The cause has not been found. At 100 Gbit/s the two are level; [the journal](a-drain-at-100-gbit.md) has earlier runs, in which 0.3.0 was ahead.
+The runs with real memory had trace logs on, and are from before the last change to the switchover.
+
+### One big domain
+
+`bench drain --workload FILE --destinations 1`, with a guest of 40 GiB. [The journal](cost-of-precopy.md) says what bounds the first two rows.
+
+| guest | time, s | ratio | pause, ms | lost work, s |
+| --- | --- | --- | --- | --- |
+| Random memory; it rewrites 2 GB/s in a fifth of it | 17.38 | 1.27 | 34 | 0.67 |
+| The same with 54 GiB, two copies of which nearly fill the machine † | 23.35 | 1.26 | 34 | 0.91 |
+| 40 GiB of real memory † | 11.58 | 0.84 | 32 | 0.91 |
+| Quiet, at 100 Gbit/s † | 8.01; a bare TLS copy took 5.37 | 2.33 | 38 | 0.03 |
+
+† With [a change to the last rounds](full-size.md#what-did-not-pay) that gained nothing, and was dropped.
+
+### Older figures
+
+**These are of older commits, and have not been timed again.** They are medians of five runs, on a machine like the one above.
+
+| workload | ratio | pause, ms | lost work, s | CPU-s a GiB | commit |
+| --- | --- | --- | --- | --- | --- |
+| `host-uneven` | 1.132 (1.175) | 6.2 (7.4) | 0.05 (0.15) | 3.37 (3.67) | 2c42afb |
+| `quiet`: 8 GiB, lightly used | 1.037 (1.038) | | | 2.59 (2.85) | 2c42afb |
+| `hot`: 8 GiB, writing 2 GB/s | 1.187 (1.190) | 3.8 (4.3) | 0.05 (0.10) | 3.11 (3.21) | 2c42afb |
+| `hot-32g` | 1.180 (1.183) | | 0.11 (0.16) | 3.12 (3.26) | 2c42afb |
+| `oltp`: small writes that dirty 2.4 GB/s | 1.152 (1.161) | | 0.02 (0.03) | 3.38 (3.42) | 2c42afb |
+| `oltp-4-cores` | 1.352 (1.493) | | 0.06 (0.07) | 3.10 (3.46) | 2c42afb |
+| `heap` | 1.136 (1.140) | | 0.03 (0.08) | | 6c82805 |
+| `far` | 1.102 (1.103) | | 0 | | 6c82805 |
+| `overrun`: writes faster than its link | 1.067 (1.071) | | 1.26 (1.30) | | 6c82805 |
+
+| workload | figure | | commit |
+| --- | --- | --- | --- |
+| `fault-storm`: a long postcopy on a full link | fault p99, us | 895 (1,279) | 2c42afb |
+| `jitter` | link use; fault p99, ms | 0.976 (0.954); 16.4 (17.9) | 2c42afb |
+| `zeros` | link use | 0.984 (0.954) | 6c82805 |
+| `cancel-32g` | lost work, s; stall, ms | 0.012 (0.015); 5.0 (7.8) | 6c82805 |
+| `hot-32g-never`: postcopy forbidden | pause, ms; worst second | 32.2 (33.5); 0.95 (0.94) | 6c82805 |
+| `overrun-never` | pause, ms; worst second | 27.7 (30.0); 0.47 (0.46) | 6c82805 |
+
 ## Between 39a7c91 and 0.2.0
 
 `make bench-stream` at a38880b9, at a load of 80 to 100, in seconds: decant by QEMU's stream took 14.5 under QEMU 10.0 and 4.7 under 11.1; virsh with TLS 24.2 and 14.2; and in the clear 4.6 and 4.2.

@@ -95,4 +95,4 @@ While a converging move lacks cores, each other now gets one task every 20 ms. `
 | **A trickle** | 8.14, 8.18, 8.24, 8.56, 8.78, 8.79, 8.98, 9.00 | 4 or 5 | 6.5 to 7.0 | 0.35 to 0.58 |
 
 **The median is the same, 8.7 s.** The slow case came in none of eight runs, against four of fourteen without it, which is too few to be sure. The longest pauses were 57 to 163 ms, against 57 to 149.
-So this does not explain why 4f8810de is quicker.
+So this does not explain why 4f8810de is quicker. [A profile does](a-drain-of-real-memory.md).
