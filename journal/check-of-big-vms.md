@@ -56,3 +56,12 @@ A reading of `start_blocker::undefine` found no moment at which a blocked domain
 The test of a planted miss ends with a move by QEMU's stream, which was refused if the vhost-user disk had a request at the pause. Of 14 runs side by side, about half met that at least once, so such a disk was hard to move by the stream while it was in use (VU3). [Its late writes now follow](big-vm-kinds.md#late-requests).
 With a card in the disk's place, the move was refused for another cause, in the one run that was made: the destination's backend was not connected at the resume, half a second after the move's start. We guess that DPDK had yet to dial again. The guest stayed.
 The destination now waits 2 s for that. The guess is unproven: nine moves of a card by the stream, six of them right after a cancelled one, did not meet it even without the wait.
+
+## The tests of `make big-vms`
+
+One run of its 11 tests, at a load of 50 to 70, without its 40 moves under faults: 9 passed. Neither failure is mended, and `make test` runs neither test.
+
+| test | what happened |
+| --- | --- |
+| `a_guest_outlives_the_faults_of_its_cards_backend` | A move completed though a backend had just been killed. We guess that the switch had yet to close its socket: the test does not wait for its exit. |
+| `no_backend_moves_right_without_qemus_log` | The planted bug showed as an echo that came back changed, which the test does not count as a catch. |

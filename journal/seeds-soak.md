@@ -100,3 +100,9 @@ Three seeds of `soak.py`, of 34 moves each, passed on a build with seeds from be
 | 375697, 7.5 | The move was refused, for a base that the soak had changed on the destination. | That is right once libvirtd has restarted, since its XML then lists the base. The soak now demands the refusal, and mends the base. |
 | 375697, 4.0; 672336, 2.3; 115459, 10.2 | The order, or the dry run before it, was refused since a host did not answer. | The soak's: the controller noticed a cut only after it had ended. The soak now waits for fresh reports. |
 | 118648, 9.4 | A copy ahead was refused for lack of space. | The soak's: the controller had yet to hear that the disk was freed. |
+
+## The third thousand
+
+16 more fresh seeds, with those changes of the soak and half of BF1's fix, on 7 cores at a load of 70 to 130. **It did not pass:** 15 seeds did, with 990 moves.
+Seed 977383, on QEMU 7.2, met [LB1](bug-lb1-backup-meets-the-mirror.md) in move 6.0, and its next move failed for the libvirtd that had crashed. Its move 8.2 then never ended, which was not traced: that host still had the domain that libvirt had lost.
+Of 1,030 moves that ended, 775 moved, 187 stayed, and in 66 a fault ended the guest. No block was wrong. The changes of the soak's judge and timing have had no second reader.
