@@ -63,8 +63,11 @@ impl Hosts {
             );
             Ok(())
         };
-        self.0.retry("the verdict", || check("--dry-run"))?;
-        words.map(|_| check("")).transpose()?;
+        // A report of a state that has passed may come between the two. A removal fails every later try.
+        self.0.retry("the verdict", || {
+            check("--dry-run")?;
+            words.map_or(Ok(()), |_| check(""))
+        })?;
         self.set_aside("a", 1).map(drop)
     }
 }
