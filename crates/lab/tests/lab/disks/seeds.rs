@@ -631,6 +631,10 @@ fn a_pull_backup_works_in_a_pass_that_has_read_through_qemu() {
         site.decant("host drain a --prepare --bandwidth 80mbit --no-wait")?;
         let is_past = || site.run("b", "test $(stat -c %b web.decant-partial-*) -gt 40000");
         site.hosts.0.retry("the copy to pass the compressed clusters", is_past)?;
+        let rests = || site.run("a", "test ! -e /var/lib/libvirt/qemu/domain-*-web/decant-seed");
+        site.hosts.0.retry("QEMU's server to stop", rests)?;
+        site.run("b", "test $(stat -c %b web.decant-partial-*) -lt 240000")
+            .context("the server has run until the end of the pass")?;
         site.back_up()?;
         site.run("a", "virsh domjobabort web").and_then(|_| site.migrate("b")).map(drop)
     });
