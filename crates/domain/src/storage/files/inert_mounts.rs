@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use decant_vmm::storage::Mount;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::mount::{MountFlags, mount_bind, mount_remount};
+use rustix::mount::{MountFlags, mount_bind_recursive, mount_remount};
 
 use crate::{Libvirt, durable};
 
@@ -85,7 +85,8 @@ impl Change {
             durable::replace(RECORD.as_ref(), &serde_json::to_vec(&protected)?, durable::PUBLIC)?;
         }
         if self.needs_own_mount {
-            mount_bind(directory, directory)?;
+            // A plain bind would hide the mounts below it, and their guests' disks.
+            mount_bind_recursive(directory, directory)?;
         }
         Ok(mount_remount(directory, MountFlags::BIND | self.flags, "")?)
     }
