@@ -256,16 +256,15 @@ impl Fleet {
         let Some((host, nova_host)) = self.hosts.get(name).zip(self.nova_host(name)) else {
             return;
         };
-        if !host.suspended_servers().is_empty() {
-            let is_explained = |id: &String| {
-                let mut listed = servers.iter().filter(|server| server.id == *id);
-                listed.any(|server| server.is_left || server.why_parked(&nova_host).is_some())
-            };
-            let of_agent = host.agents_blocker(&[]);
-            let is_replaced = host.suspended_servers().iter().all(is_explained);
-            blockers.retain(|blocker| !(is_replaced && Some(&*blocker.reason) == of_agent));
-        }
-        for reason in servers.iter().filter_map(|server| server.why_parked(&nova_host)) {
+        // The last survey may be older than this list.
+        blockers.retain(|blocker| Some(&*blocker.reason) != host.why_no_start_lock());
+        let is_explained =
+            |server: &&NovaServer| server.is_left || server.why_parked(&nova_host).is_some();
+        let explained =
+            Vec::from_iter(servers.iter().filter(is_explained).map(|server| server.id.clone()));
+        let of_agent = host.agents_blocker(&explained).map(String::from);
+        let of_nova = servers.iter().filter_map(|server| server.why_parked(&nova_host));
+        for reason in of_agent.into_iter().chain(of_nova) {
             let blocker = Some(Blocker { vm: None, reason });
             blockers.extend(blocker.filter(|blocker| !blockers.contains(blocker)));
         }

@@ -246,6 +246,19 @@ fn a_suspended_server_is_left_on_a_drained_host_only_while_it_is_locked_for_that
 }
 
 #[test]
+fn a_dry_run_goes_by_novas_fresh_list_and_not_by_the_last_survey() {
+    let mut script = draining("b");
+    finds_suspended(&mut script);
+    lists(&mut script, OURS);
+    surveys(&mut script, suspended(false));
+    for (servers, expected) in [(suspended(true), vec![]), (vec![], vec!["the agent's word"])] {
+        let mut blockers = script.fleet.drain_plan("a", 0).unwrap().blockers;
+        script.fleet.add_parked("a", &servers, &mut blockers);
+        assert_eq!(Vec::from_iter(blockers.iter().map(|blocker| &*blocker.reason)), expected);
+    }
+}
+
+#[test]
 fn a_dry_run_and_a_rollout_get_past_a_suspended_server_that_is_locked() {
     let mut script = draining("b");
     script.fleet.uncordon("a").unwrap();
