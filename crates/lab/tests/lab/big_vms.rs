@@ -53,8 +53,12 @@ fn assert_caught(bug: &str, only: &str) {
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     for kind in report["kinds"].as_array().unwrap() {
         // A guest waits for ever for a completion that was lost.
-        let hangs = kind["errors"].to_string().contains("the device stands still");
-        assert!(kind["wrong_pages"] != 0 || kind["guest_check_failures"] != 0 || hangs, "{kind}");
+        let harms = ["the device stands still", "came back changed"];
+        let is_harmed = harms.iter().any(|harm| kind["errors"].to_string().contains(harm));
+        assert!(
+            kind["wrong_pages"] != 0 || kind["guest_check_failures"] != 0 || is_harmed,
+            "{kind}"
+        );
     }
 }
 

@@ -122,17 +122,26 @@ impl Domain {
 
     /// Sends a signal, such as `STOP`, to the backend that a host keeps running for it.
     pub fn signal_backend(&self, rig: &Rig, host: &str, signal: &str) -> Result<()> {
-        let file = match self.kind {
+        rig.script(host, &format!("kill -{signal} $(cat {})", self.backend_pid_file())).map(drop)
+    }
+
+    fn backend_pid_file(&self) -> String {
+        match self.kind {
             Kind::VhostUserNet => "/run/openvswitch/pid".into(),
             _ => format!("{}.own", self.backend_socket()),
-        };
-        rig.script(host, &format!("kill -{signal} $(cat {file})")).map(drop)
+        }
     }
 
     /// Kills that backend, and keeps it down until [`Self::restart_backend`].
     pub fn kill_backend(&self, rig: &Rig, host: &str) -> Result<()> {
         rig.run(host, &format!("touch {}.down", self.backend_socket()))?;
-        self.signal_backend(rig, host, "KILL")?;
+        // Its socket stays open until its last thread has exited.
+        let kill = format!(
+            "pid=$(cat {}); kill -KILL $pid
+             while grep -qs '^State:.[^ZX]' /proc/$pid/task/*/status; do sleep 0.02; done",
+            self.backend_pid_file()
+        );
+        rig.script(host, &kill)?;
         match self.kind {
             Kind::VhostUserNet => Ok(()),
             _ => rig.run(host, &format!("rm {}", self.backend_socket())).map(drop),
