@@ -114,14 +114,34 @@ All runs are `scale --hosts 10000 --brief` in a release build, with a raised pri
 
 **At a load of 131 the leader fell behind again.** No core was idle, and the controllers got 1.7 where they had taken 2.2, so we put it down to that. It blamed no healthy host, and caught up.
 But we have not ruled out the eight lanes, which let twice as many moves start at once: at a load in the 80s, four lanes had no late command, and noticed the rack sooner.
-The two should be timed in turn on an idle machine, where none of this has run.
+Eight lanes keep up [on an idle machine](#on-an-idle-machine). Four have not been timed there with the queue.
 
-**The aims of 2 s and 10 s are not shown at 10,000 hosts.** What is left, from profiles at that load:
+**The aims of 2 s and 10 s were not met at that load.** What is left, from its profiles:
 
 - A plan holds the lock for 0.25 s of CPU time, and an overview for 0.15 s. Half of the views' time is `best_copies` of the VMs that are moving.
 - A takeover's first reports take 3 s under the lock, mostly in the index and the registry, which miss the cache for each of 400,000 VMs.
 - A lane's clock still goes by the queue, so long plans slow it, and a silent host is noticed late. Only a refresh needs that. The wait for a report could go by the lane alone.
 - Both ends ping a connection each second, which is as often as an idle host reports. A longer interval would spare the lanes, but notice a dead peer later.
+
+## On an idle machine
+
+`decant-lab scale --hosts 10000 --brief --json --seed 5`, in release builds, before the queue (f8d81c89c) and after it (3652d8f30). The runs were made in this order, on a virtual machine of 32 EPYC cores that ran nothing else.
+Each was stopped after 162 s. *Stolen* is the time for which its cores together waited for those of its host. The rack's time is from the lab's line for the cut to its line for the kill.
+
+| code | stolen | rack noticed after | late commands | slot to order, p99 | takeover | end |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 126 s | not in 31 s | | | | stopped |
+| After | 6 s | 3.3 s | 0 | 2.49 s | 9.28 s | `ok` |
+| Before | 212 s | not in 44 s | | | | stopped |
+| After | 64 s | 4.4 s | | | under 26 s | stopped, 9 s after the rack was healed |
+| Before | 14 s | not in 54 s | | | | stopped |
+| After | 10 s | 4.1 s | 0 | 2.88 s | 9.68 s | `ok` |
+
+No run logged a false alarm. The old leader starves on an idle machine too, and the new one does not. In the two whole runs, a takeover met its aim of 10 s by less than a second, and orders missed theirs of 2 s.
+The slowest status took 1.3 and 1.8 s at p99, against 1.1 to 1.2 s in older runs of other seeds.
+
+**The time limit was too short.** Adding the hosts takes over a minute, and a brief run goes on for at least 10 s after the healing, so the fourth run could not have ended in time. It was not repeated.
+A stopped run gives no report, so the old leader's orders and takeover were not timed.
 
 ## A clock that stopped with the term
 
