@@ -59,7 +59,7 @@ The destination now waits 2 s for that. The guess is unproven: nine moves of a c
 
 ## The tests of `make big-vms`
 
-One run of its 11 tests, at a load of 50 to 70, without its 40 moves under faults: 9 passed. Neither failure is mended, and `make test` runs neither test.
+One run of its 11 tests, at a load of 50 to 70, without its 40 moves under faults: 9 passed. `make test` runs neither of the others. The first now waits for its backend's exit, and the second counts a changed echo.
 
 | test | what happened |
 | --- | --- |

@@ -205,3 +205,11 @@ So a row is skipped if any other test's QEMU drops a lock between two reads. We 
 
 `fault-drop-large` failed once, unpinned, at a load of 130. Its guest writes faster than the link, so the handover comes about 1.2 s after the move begins. The fault is due at 0.45 s, and fired at 1.18.
 The guest had by then been served 1,312 faults in postcopy, where a path that drops pages only stalls it. The workload still races that step, with 0.7 s to spare on cores of its own. It was not changed.
+
+## Two that showed only on an idle machine
+
+Both had passed ten runs at a load of 60 or more.
+
+- `io-thread-disks.sh local` heard "no VM that would move has a local disk". A disk counts once it holds 1 MiB, and the agent had scanned it before its guest had written that much. The disk now has data from the start, and the message names that size.
+  A wrong guess: that the listing was of the domain before its restart. With no restart the test failed every time, which showed the cause.
+- `a_partial_copy_gives_way_…` ordered a second move a second after it had cancelled the first, and was refused for space. By the code, the copy was still the cancelled move's. The test now waits until the order is taken.

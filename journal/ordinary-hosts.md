@@ -35,4 +35,4 @@ The first try with a local disk failed with "NBD migration with TLS is not suppo
 A flag to ignore it would have brought the loss back. An administrator's lock makes Nova refuse the resume instead, at no cost. Nova does not show who has locked a server, and an owner can lift their own lock, so only a lock with the reason `decant` counts.
 A tag would have needed no newer API, but outlasts the lock. The controller tells the agent which servers are locked, and the agent still refuses for any other.
 
-**NS1 is open.** On a real Nova, the dry run just after both servers were locked still named the first. Nova's fresh list had neither as a blocker. By the code, the line is `ComputeHost::parked`, left from the drain before, which `drain_plan_with` adds and only the next round clears. `Fleet::add_parked` should drop it. The lab's run ended there, so the drain itself has not run against a real Nova.
+**NS1.** On a real Nova, the dry run just after both servers were locked still named the first. Nova's fresh list had neither as a blocker. By the code, the line is `ComputeHost::parked`, left from the drain before, which `drain_plan_with` adds and only the next round clears. `Fleet::add_parked` now drops it. `openstack drains` then passed whole, on a release build.

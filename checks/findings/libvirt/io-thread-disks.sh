@@ -8,6 +8,8 @@ TABLE=$UNIQUE; host a; host b
 controller="<controller type='scsi' model='virtio-scsi'><driver iothread='1'/></controller>"
 if [ "$1" != network ]; then
     first=$(disk /var/lib/libvirt/images/first | sed "s|</disk>|<address type='pci' slot='16'/>&|")
+    # A disk that holds less than 1 MiB is not worth a copy ahead.
+    on a qemu-io -c 'write -q -P 0 0 2M' /var/lib/libvirt/images/first || fail "qemu-io"
     second=; [ "$1" = local ] || second=$(disk /var/lib/libvirt/images/second sda)
 else
     exports 10.9.0.1 first second; first=$(nbd_disk vda first); second=$(nbd_disk sda second)

@@ -33,7 +33,9 @@ pub fn headline(preparation: &Preparation) -> String {
             format!("nothing is being copied ahead of the {goal}")
         }
         PreparationState::Ready if counts.total() == 0 => {
-            format!("nothing to copy ahead of the {goal}: no VM that would move has a local disk")
+            format!(
+                "nothing to copy ahead of the {goal}: no VM that would move has 1 MiB or more in a local disk's file"
+            )
         }
         PreparationState::Ready => format!(
             "prepared for the {goal}: {}, with {} of {total} left for the moves.\n\

@@ -294,7 +294,12 @@ fn a_partial_copy_gives_way_to_a_move_and_to_tenants() {
         site.expect_files("b", &[PARTIAL])?;
         site.hosts.boot("other", 120)?;
         site.hosts.expect_on("other", "a")?;
-        site.hosts.migrate("other", "b")?;
+        // The copy belongs to the failed move until its destination has cleared up, and no order is taken before.
+        let rig = &site.hosts.0;
+        let id = rig.retry("the copy to give way", || site.hosts.send("other", "b", None))?;
+        let ended = rig.await_end(id)?;
+        ensure!(ended.phase == Phase::Completed, "{ended:?}");
+        site.hosts.expect_on("other", "b")?;
         ensure!(site.hosts.files("b")? == ["other"]);
         Ok(())
     });
