@@ -63,6 +63,10 @@ For the comparison the guest is suspended after the first round, and arrives pau
 With two disks behind virtio's IOMMU, the guest's kernel took a page fault seconds after its boot, always on a pointer whose low half was 0x1001. A bare QEMU 10.0 did that in 4 of 20 boots, with neither libvirt nor decant.
 We did not find the cause. With one such disk it was 0 of 14, and with two behind Intel's 0 of 12, so that kind has one.
 
+Intel's kind later hung once in about 14 runs. On the source, in precopy, QEMU failed to translate an address of the guest's file-system disk, said "virtio: zero sized buffers are not allowed", and marked the device broken.
+Of 20 bare QEMUs with the same devices and no move, one said those words within 140 s, and its disk stopped too. It logged no failed translation, so we only infer that the two are one bug, and that it is the emulator's.
+With `ioeventfd=off` it was 0 of 10, which is too few to tell. The ring's disk never failed in those 30. Both kinds now translate only that disk, whose pages only the device writes. So no test moves a file system's disk behind an IOMMU.
+
 | planted bug | kind | what the lab saw |
 | --- | --- | --- |
 | Page tables in place of QEMU's log | virtiofs, by libvirt's daemon and by the operator's | 963 and 2,551 of 131,072 pages differ |

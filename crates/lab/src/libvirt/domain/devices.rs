@@ -195,15 +195,15 @@ impl Devices {
             Kind::VirtInstallLinux => installed("debian12", "virtio", &["hda"]),
             Kind::VirtInstallGeneric => installed("generic", "ide", &["ide", "e1000", "qxl", "hda"]),
             Kind::VirtInstallWindows => installed("win11", "sata", &["sata", "e1000e", "hda", "tpm"]),
+            // Only the ring's disk is translated. An emulated QEMU 10.0 breaks the other by itself, now and
+            // then, behind either IOMMU: see journal/big-vm-kinds.md.
             Kind::IommuIntel => Self {
                 uses: &["iommu", "ring"],
-                disk: ["iommu='on'", ""],
                 others: "@TRANSLATED_DISK@<iommu model='intel'>
                       <driver intremap='on' caching_mode='on' eim='off' iotlb='on' aw_bits='48'/>
                     </iommu>",
                 ..plain
             },
-            // With both disks translated, one boot in five corrupts its own kernel: see the journal.
             Kind::IommuVirtio => Self {
                 uses: &["iommu", "ring"],
                 others: "@TRANSLATED_DISK@<iommu model='virtio'/>",
