@@ -213,3 +213,8 @@ Both had passed ten runs at a load of 60 or more.
 - `io-thread-disks.sh local` heard "no VM that would move has a local disk". A disk counts once it holds 1 MiB, and the agent had scanned it before its guest had written that much. The disk now has data from the start, and the message names that size.
   A wrong guess: that the listing was of the domain before its restart. With no restart the test failed every time, which showed the cause.
 - `a_partial_copy_gives_way_…` ordered a second move a second after it had cancelled the first, and was refused for space. By the code, the copy was still the cancelled move's. The test now waits until the order is taken.
+
+## A backlog that was barely one
+
+`a_guest_that_outpaces_the_copy_…` failed once in a whole run, and in about half of 40 runs side by side: the move completed, rightly, without slowing its guest. The test let 20 ticks dirty 1.25 MiB while the mirror was held, and a mirror is in step at 1 MiB.
+Waiting for 40 ticks failed every time, since the held call then outlasts its connection. The test now dirties 3 MiB itself, at once, in blocks that its guest does not use.

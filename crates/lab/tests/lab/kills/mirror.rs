@@ -303,9 +303,15 @@ fn a_guest_that_outpaces_the_copy_waits_for_it_and_loses_no_write() {
         let (rig, mut guest) = (&table.rig, Guest::boot_local(&table.rig, "web", "", "")?);
         let seeded = table.relays[0].hold(Before(Qmp("job-resume")));
         let id = rig.send_in_postcopy_at("web", "b", 64 << 10)?;
-        // A mirror that starts with no backlog would be in step at once.
+        // A mirror that starts with a backlog of up to 1 MiB would be in step at once.
         let seeded = seeded.recv_timeout(Duration::from_secs(120)).context("it is not seeded")?;
-        (0..20).try_for_each(|_| guest.await_tick(rig))?;
+        // The guest uses only the first 4 KiB of each 64.
+        let write = |chunk: u64| {
+            let (disk, kib) = ("/machine/peripheral/virtio-disk0/virtio-backend", chunk * 64 + 32);
+            format!("qemu-monitor-command web --hmp 'qemu-io -d {disk} \"write -P 1 {kib}k 4k\"'\n")
+        };
+        let writes = String::from_iter((208..256).map(write));
+        rig.script("a", &format!("virsh -q <<'END'\n{writes}END"))?;
         let slowed = table.relays[0].hold(After(Qmp("block-job-change")));
         seeded.send(true)?;
         slowed.recv_timeout(Duration::from_secs(120)).context("it is not slowed")?.send(true)?;
