@@ -218,3 +218,8 @@ Both had passed ten runs at a load of 60 or more.
 
 `a_guest_that_outpaces_the_copy_…` failed once in a whole run, and in about half of 40 runs side by side: the move completed, rightly, without slowing its guest. The test let 20 ticks dirty 1.25 MiB while the mirror was held, and a mirror is in step at 1 MiB.
 Waiting for 40 ticks failed every time, since the held call then outlasts its connection. The test now dirties 3 MiB itself, at once, in blocks that its guest does not use.
+
+## A flood whose wake-ups nobody paid for
+
+`a_host_that_reports_without_a_break_…` used 2.06 s of 4.02, against a limit of half. That was decant's. Since reports go [through one queue](one-leader.md), each wakes two threads, which the host's share did not count.
+Six more runs used 1.5 to 1.8 s, where the share allows 0.9. Each report is now charged 100 µs for that.

@@ -354,7 +354,7 @@ impl AgentConnection {
         let (this, contact) = (self.clone(), contact.clone());
         term.intake.add(move |fleet| {
             if !(contact.is_cancelled() || this.closed.is_cancelled()) {
-                this.cpu_limit.charge(|| news(&this, fleet));
+                this.cpu_limit.charge_handed_off(|| news(&this, fleet));
                 let _ = this.tried.set(());
             }
         })

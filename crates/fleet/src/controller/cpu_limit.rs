@@ -13,6 +13,8 @@ use tokio::time::{Instant, sleep_until};
 const SLOWDOWN: u32 = 10;
 /// After being idle, a task may use a tenth of this much CPU time without a break.
 const BURST: Duration = Duration::from_secs(5);
+/// What it costs to wake another thread and be woken by it, with room to spare. No task's clock sees that.
+const HANDOFF: Duration = Duration::from_micros(100);
 
 /// One task's share. It counts CPU time and not wall time, so a wait for the fleet is not held against it.
 #[derive(Debug)]
@@ -34,17 +36,21 @@ impl CpuLimit {
                 rest.as_mut().reset(paid_until - BURST);
                 ready!(rest.as_mut().poll(context));
             }
-            self.charge(|| task.as_mut().poll(context))
+            self.charge(Duration::ZERO, || task.as_mut().poll(context))
         })
         .await
     }
 
-    /// Counts `work` as the task's, on whichever thread it is done.
-    pub fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
+    /// Counts `work` as the task's, which has handed it to this thread.
+    pub fn charge_handed_off<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.charge(HANDOFF, work)
+    }
+
+    fn charge<T>(&self, overhead: Duration, work: impl FnOnce() -> T) -> T {
         let before = thread_cpu_time();
         let (outcome, used) = (work(), thread_cpu_time() - before);
         let mut paid_until = self.paid_until.lock();
-        *paid_until = Instant::now().max(*paid_until) + used * SLOWDOWN;
+        *paid_until = Instant::now().max(*paid_until) + (used + overhead) * SLOWDOWN;
         outcome
     }
 }
