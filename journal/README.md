@@ -644,3 +644,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [After the store was put back, `vm destroy` said that a running VM did not exist](bug-old-store-denies-a-vm.md).
 - [Disabling a dead compute service passed for its heartbeat](bug-write-passes-for-a-heartbeat.md).
 - [A move did not end if its definition could not be synced](bug-unsynced-definition-hangs-the-move.md).
+- [A record that was all but full left the guest paused on both hosts](bug-full-record-leaves-the-guest-paused.md).

@@ -223,9 +223,11 @@ impl VmDir {
     }
 
     /// The RAM file comes last, since it is how [`Files::vm_dirs`] finds the others.
-    fn memory_files(&self) -> [PathBuf; 3] {
+    fn memory_files(&self) -> [PathBuf; 5] {
         let beside = |extension| self.ram.with_added_extension(extension);
-        [beside("final"), beside(BELONGINGS_EXTENSION), self.ram.clone()]
+        let [finals, belongings, lists, draft] =
+            ["final", BELONGINGS_EXTENSION, "lists", "lists-draft"].map(beside);
+        [finals, belongings, lists, draft, self.ram.clone()]
     }
 }
 

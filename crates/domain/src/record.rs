@@ -2,13 +2,19 @@
 //!
 //! The record is an extended attribute of the file that stands in for the copy's RAM file. So it
 //! changes atomically, and cannot be put back to an older one with `state_dir`.
+//!
+//! An attribute is small, and no save after the commit may fail for its size. So the [lists](LISTS), which
+//! grow with the domain, go into a file beside it once they are long. They never change after the commit.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
 use crate::definition::Stamp;
 use crate::machine::Ledger;
@@ -20,6 +26,15 @@ use decant_vmm::{Error, Process, Region};
 const ATTRIBUTE: &str = "trusted.decant.domain";
 /// The kernel's limit.
 const MAX_BYTES: usize = 64 << 10;
+
+/// The fields that have no bound. The others take a few KiB at most.
+const LISTS: [&str; 3] = ["regions", "disk_owners", "proven"];
+/// Shorter lists stay in the attribute, so that an ordinary domain can leave a full `memory_dir`.
+const MAX_INLINE_BYTES: usize = MAX_BYTES / 2;
+
+/// Added to the stand-in's name, for the file of a record's long lists and for its draft. The agent
+/// removes both with the stand-in.
+const LIST_EXTENSIONS: [&str; 2] = ["lists", "lists-draft"];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
@@ -145,14 +160,38 @@ impl Record {
 
     pub fn load(file: &Path) -> io::Result<Option<Self>> {
         let mut json = vec![0; MAX_BYTES];
-        match getxattr(file, ATTRIBUTE, &mut json) {
-            Ok(length) => Ok(Some(serde_json::from_slice(&json[..length])?)),
-            Err(Errno::NODATA | Errno::NOENT) => Ok(None),
-            Err(errno) => Err(errno.into()),
+        let mut fields: Map<String, Value> = match getxattr(file, ATTRIBUTE, &mut json) {
+            Ok(length) => serde_json::from_slice(&json[..length])?,
+            Err(Errno::NODATA | Errno::NOENT) => return Ok(None),
+            Err(errno) => return Err(errno.into()),
+        };
+        if !LISTS.iter().any(|&list| fields.contains_key(list)) {
+            let lists = fs::read(file.with_added_extension(LIST_EXTENSIONS[0]))?;
+            fields.append(&mut serde_json::from_slice(&lists)?);
         }
+        Ok(Some(serde_json::from_value(fields.into())?))
     }
 
     pub fn save(&self, file: &Path) -> io::Result<()> {
-        Ok(setxattr(file, ATTRIBUTE, &serde_json::to_vec(self)?, XattrFlags::empty())?)
+        let mut fields: Map<String, Value> = serde_json::from_value(serde_json::to_value(self)?)?;
+        let mut lists = Map::from_iter(LISTS.iter().filter_map(|&list| fields.remove_entry(list)));
+        match serde_json::to_vec(&lists)? {
+            json if json.len() > MAX_INLINE_BYTES => save_lists(file, &json)?,
+            _ => fields.append(&mut lists),
+        }
+        Ok(setxattr(file, ATTRIBUTE, &serde_json::to_vec(&fields)?, XattrFlags::empty())?)
     }
+}
+
+/// It writes nothing, and so needs no room, if the lists are as before.
+fn save_lists(file: &Path, json: &[u8]) -> io::Result<()> {
+    let [path, draft] = LIST_EXTENSIONS.map(|extension| file.with_added_extension(extension));
+    if fs::read(&path).is_ok_and(|saved| saved == json) {
+        return Ok(());
+    }
+    // A stand-in that has gone must not get a file that nobody would remove.
+    fs::metadata(file)?;
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true).mode(0o600).open(&draft)?.write_all(json)?;
+    fs::rename(draft, path)
 }
