@@ -2,10 +2,10 @@
 # A viewer's certificate gets the controller's page, and nothing from an agent or a controller of this release or the last.
 # shellcheck source=checks/findings/fleet/lib/fleet.sh
 . "$(dirname "$0")/lib/fleet.sh"
-[ -x target/released/decant ] || broken "run make released"
+[ -x target/released/0.3.0/decant ] || broken "run make released"
 fleet a
-PATH=$PWD/target/released:$PATH new_host b
-PATH=$PWD/target/released:$PATH STORE="store = \"$W/old-store\"" controller c2
+PATH=$PWD/target/released/0.3.0:$PATH new_host b
+PATH=$PWD/target/released/0.3.0:$PATH STORE="store = \"$W/old-store\"" controller c2
 # A name that ends like another role's must not pass for that.
 decant certs issue --dir "$W/certs" --viewer vic --viewer x.operator --viewer x.controller >/dev/null || broken "certs"
 must api operator b GET /v2/report --fail

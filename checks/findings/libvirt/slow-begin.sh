@@ -7,7 +7,7 @@ printf '%s\n' '#!/bin/sh' "[ \$2 != started ] || touch $W/armed" >"$W/b/etc/libv
 TABLE="socket = \"$W/relay.sock\"" host a; host b
 python3 "$LIB/relay.py" "$W/relay.sock" "$W/a/run/libvirt/libvirt-sock" run 302 "$W/armed" "sleep 15; touch $W/struck" &
 boot a web "$(disk /srv/vms/web.qcow2)"
-use_last_release a; fleet a b; migrate web b
+use_release_0_3 a; fleet a b; migrate web b
 await 60 test -e "$W/struck" || fail "Begin was not held up"
 runs b web || bug "the destination gave up on a source that was taking its order"
 fine "it has moved"

@@ -66,7 +66,7 @@ const REVOCATIONS: &str = "decant/revocations/";
 pub const LEASE: Duration = Duration::from_secs(4);
 
 /// Raise it when a controller of the last release would drop or misread anything that is stored.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 
 /// The latest leader's term, and the format in which it writes. A controller leads only if it knows that.
 #[derive(Serialize, Deserialize)]

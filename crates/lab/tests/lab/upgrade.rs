@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::controller::{MigrateVm, StartVm};
 use decant_api::rollout::{Rollout, Stage, State};
 use decant_api::{Migration, MigrationId, Milestone, Parameters, Phase, VmState};
+use decant_hold::Point;
 use decant_lab::guest::wire::Event;
 use decant_lab::history::Harm;
 use decant_lab::libvirt::{Domain, Guest, Kind, Rig, prepare_host, side_by_side};
@@ -16,7 +17,6 @@ use decant_lab::qemu::{self, linux::Linux};
 use decant_lab::sandbox::DIRECTORY;
 use decant_lab::testbed::{Daemon, Heal, Options};
 use decant_lab::workload::Fleet;
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{BUSY, LAB, fleet, options, sandboxed, text, two_hosts};
 
@@ -30,10 +30,7 @@ fn a_fleet_of_the_last_release_is_upgraded_and_loses_nothing() {
 }
 
 fn upgrade() -> Result<()> {
-    let rig = &Rig::start_with(4, 10.0, released()?, |table| {
-        table.remove("trust_peers");
-        table.extend(toml::toml!(fallback_uri = "qemu+tcp://{host}/system"));
-    })?;
+    let rig = &Rig::start_with(4, 10.0, released()?, |_| {})?;
     let testbed = &rig.testbed;
     testbed.start_agents()?;
     cli(rig, "rollout start c d --max-unavailable 1 --max-failures 0 --no-wait")?;
@@ -229,15 +226,15 @@ fn hold_on_a<'a>(rig: &'a Rig, by_engine: &str, by_libvirt: &str) -> Result<Heal
             Ok(id)
         })
     };
+    let (holds, names) = (testbed.holds()?, [by_engine, by_libvirt]);
+    names.iter().try_for_each(|name| holds.hold(name, Point::BeforeResume))?;
     // The engine's move ends when it is told to. The stream has no postcopy, and takes some 20 s.
     let (engines_move, streams_move) = (send(by_engine, 1)?, send(by_libvirt, 24)?);
-    let libvirtd = b.libvirtd.as_ref().and_then(|it| it.daemon.pid()).context("no libvirtd")?;
-    kill_process(Pid::from_raw(libvirtd as i32).unwrap(), Signal::STOP)?;
-
     cli(rig, &format!("migration postcopy {by_engine}"))?;
     await_commit(rig, by_engine, engines_move)?;
     await_commit(rig, by_libvirt, streams_move)?;
     let boot = b.power_off(Harm::Crashed, None)?.heal;
+    names.iter().try_for_each(|name| holds.release(name, Point::BeforeResume))?;
 
     rig.retry("both copies to be held", || {
         let hosts = Listing::of(rig)?.hosts;

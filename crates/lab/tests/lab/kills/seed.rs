@@ -291,7 +291,6 @@ fn a_local_disk_goes_to_a_host_of_the_last_release_and_comes_back() {
         let script = format!(
             r#"#!/bin/sh
                [ "$1 $(uname -n)" = 'agent b' ] || exec {} "$@"
-               sed -i 's,^trust_peers.*,fallback_uri = "qemu+tcp://{{host}}/system",' "$3"
                exec {} "$@""#,
             options.decant.display(),
             released.display()
