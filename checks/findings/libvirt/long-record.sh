@@ -1,6 +1,7 @@
 #!/bin/bash
 # The paths of a domain's disks take more than the 64 KiB of an extended attribute, on either host. It must move, and both agents must find
 # its record again when they restart in postcopy.
+# shellcheck disable=SC2016 # `await` evaluates its command anew each time.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/lib/hosts.sh"
 host a; host b
