@@ -44,11 +44,8 @@ STORIES: dict[str, Story] = {
     "StaleBlocksKept": (["raw"], [after("restart", ahead="whole")]),
     "ChangedSeedTrusted": (["raw"], [after("write to the seed", ahead="whole")]),
     "LostBitmapTrusted": (["qcow2"], [after("offline write", ahead="whole")]),
-    "ShrunkDiskTrusted": (["raw"], [move(), after("shrink and grow")]),
-    "WayBackBitmapLate": (["raw"], [move(), move()]),
-    "UnrelatedOldDiskReused": (["raw"], [move(), after("offline write")]),
-    "ChangedOldDiskReused": (["raw"], [move(), after("write to the seed")]),
-    "LentSeedForgotten": (["raw"], [move(), struck("kill agent", "Prepare")]),
+    "ShrunkDiskTrusted": (["raw"], [after("shrink and grow", ahead="whole")]),
+    "LentSeedForgotten": (["raw"], [struck("kill agent", "Prepare", ahead="whole")]),
 }
 
 

@@ -108,8 +108,6 @@ class SeededMove(Move):
         if kind == "power cut":
             host.power_off()
             host.forget_unsynced()
-            # A loop device, unlike a logical volume, has no name that outlasts a boot.
-            self.domain.has_left_cleanly = False
             host.boot(agent=False, proxy=False)
         elif kind == "failing writes":
             self.destination.fail_writes(1)
@@ -148,7 +146,7 @@ class SeededMove(Move):
         wait(is_listed, 60, "the controller to list it")
 
     def make_places(self) -> None:
-        """A volume or an encrypted image must exist, and be blank unless it holds the guest's own old copy."""
+        """A volume or an encrypted image must exist, and be blank."""
         self.mend_listed_bases()
         given = [disk for disk in self.domain.local if disk.is_volume or disk.is_encrypted]
         for disk in given:
@@ -159,8 +157,6 @@ class SeededMove(Move):
             said = sh(f"{DECANT} vm migrate {self.name} --to {self.destination.name} --dry-run", check=False)
             if refused := [disk for disk in given if disk.path in said]:
                 say(f"    the dry run says {said[-200:]!r}")
-                if self.domain.has_left_cleanly and refused[0].is_volume:
-                    raise Violation(f"the guest's own old volume must be zeroed by hand: {said}")
                 self.kinds.add("a place made blank by hand")
                 for disk in given:
                     disk.make_blank(self.destination)
@@ -283,7 +279,6 @@ class SeededMove(Move):
     def restart(self, ending: str) -> None:
         """A guest that lives goes on in the same QEMU, whose bitmaps the next move may use."""
         domain = self.domain
-        domain.has_left_cleanly = ending == "moved" and not self.plan.faults and not self.plan.ends_in_power_cut
         if ending == "died":
             super().restart(ending)
             domain.may_have_arrived = True
@@ -309,4 +304,4 @@ class SeededMove(Move):
         """It has no variables, and no TPM."""
 
     def clear_up(self) -> None:
-        """The files that were set aside stay, for the way back."""
+        """The files that were set aside stay."""

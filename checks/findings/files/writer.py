@@ -33,8 +33,8 @@ class Writer(Domain):
         self.console, self.bytes_read = Path(SHARED, f"{name}.console"), 0
         # The digests of files that must stay as they are, by their paths.
         self.precious = digests([host.path(disk.base) for host in hosts for disk in self.local if disk.base])
-        # What the other host's volumes hold: the guest's own old disks, or someone else's data.
-        self.has_left_cleanly = self.has_foreign_volume = False
+        # Whether the other host's volumes hold someone else's data.
+        self.has_foreign_volume = False
         self.may_have_arrived = False
         self.console.touch()
         Path(SHARED, f"{name}.xml").write_text(f"""<domain type='qemu'><name>{name}</name><uuid>{self.uuid}</uuid><memory unit='MiB'>32</memory>
@@ -95,8 +95,6 @@ class Writer(Domain):
 
     def start(self, host: VolumeHost) -> str:
         if not (refusal := super().start(host)):
-            # Nothing shows any more that it has outgrown the other host's volumes.
-            self.has_left_cleanly = False
             self.judge_scan()
         return refusal
 
@@ -187,7 +185,7 @@ class Writer(Domain):
             case "write to the other volume":
                 # It may stay in the page cache.
                 self.other().sh(f"dd if=/dev/urandom of={disk.path} bs=4k count=3 seek={first}")
-                self.has_foreign_volume, self.has_left_cleanly = True, False
+                self.has_foreign_volume = True
             case "snapshot and commit":
                 specs = [f"{disk.target},file={IMAGES}/{name}-top.qcow2", *(f"{it},snapshot=no" for it in others)]
                 self.tenant(f"snapshot-create-as {name} --disk-only --no-metadata --atomic --diskspec {' --diskspec '.join(specs)}")

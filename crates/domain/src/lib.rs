@@ -133,9 +133,9 @@ pub struct Libvirt {
     pub local_directories: Vec<PathBuf>,
     /// For how many seconds the partial copy of a move that has failed is kept for a retry.
     pub seed_s: u64,
-    /// A partial copy or an old disk's file that holds less is no seed.
+    /// A failed move's partial copy is not kept if it holds less.
     pub seed_min_mib: u64,
-    /// Whether a guest that comes back has its disks copied over the ones that it has left here.
+    /// Has no effect: no old disk is overwritten. A file that was written for 0.4.0 may have the key.
     pub reuse_old_disks: bool,
     /// Where `decant proxy` listens. With this, libvirt's callers order this host's moves, and no
     /// controller may.
@@ -190,7 +190,7 @@ impl Default for Libvirt {
             seed_s: 3600,
             // Less is sent again in a fraction of a second.
             seed_min_mib: 256,
-            reuse_old_disks: true,
+            reuse_old_disks: false,
             // Gives Nova's and virsh's moves to the engine; a gain under Nova was not measured
             // (docs/openstack-lab.md). Off because no controller can then order this host's moves.
             // Set it where a cloud keeps its own record of where VMs are. See journal/proxy.md.

@@ -17,6 +17,9 @@ pub struct Status {
     pub job_began_ms: Option<u64>,
     /// Whether it has a block job, such as a copy or a commit.
     pub has_block_job: bool,
+    /// How many images libvirt has added to its QEMU. Each snapshot, backup, block copy and hot plug raises that
+    /// for good.
+    pub nodes_made: Option<u64>,
     /// What its lock manager has kept while it is paused.
     pub lock_state: Option<String>,
     /// Whether someone has said `virsh reboot`, and the guest has yet to power off.
@@ -69,6 +72,7 @@ impl Status {
             job_began_ms: of_job("asyncStarted").and_then(|ms| ms.parse().ok()),
             has_block_job: child("blockjobs")
                 .is_some_and(|jobs| jobs.attribute("active") == Some("yes")),
+            nodes_made: child("nodename").and_then(|last| last.attribute("index")?.parse().ok()),
             lock_state: child("lockstate").and_then(|state| state.text()).map(String::from),
             has_pending_reboot: child("fakereboot").is_some(),
             restarts_at_power_off: xml.contains("<on_poweroff>restart<"),

@@ -106,12 +106,6 @@ pub enum Sabotage {
     LostBitmapTrusted,
     /// A bitmap is trusted though its disk has shrunk, and grown again.
     ShrunkDiskTrusted,
-    /// An arrived guest's writes are recorded for its way back only once it has run for a while.
-    WayBackBitmapLate,
-    /// An old disk is overwritten for a guest that does not descend from it.
-    UnrelatedOldDiskReused,
-    /// An old disk or a device is overwritten though someone has written to it.
-    ChangedOldDiskReused,
     /// A seed keeps the disk's real name if its move ends before Prepare has.
     LentSeedForgotten,
 

@@ -338,12 +338,12 @@ impl Mover for Arrival {
     }
 
     fn conclude(&self, end: End) -> Result<(), Error> {
-        let (DomainCopy { libvirt, domain, .. }, record) = (&*self.copy, self.copy.record());
+        let (DomainCopy { domain, .. }, record) = (&*self.copy, self.copy.record());
         if let Some(proven) =
             record.proven.filter(|_| end == End::Runs && self.ledger().may_have_run)
-            && let Err(error) = proven.heritage.complete(libvirt, domain)
+            && let Err(error) = proven.heritage.complete(domain)
         {
-            tracing::info!(vm = domain.name, %error, "its way back may send more than it needs to");
+            tracing::info!(vm = domain.name, %error, "`host clean` will keep its old disks");
         }
         self.attempt(Goal::Conclude(end)).map(drop)
     }

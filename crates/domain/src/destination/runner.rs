@@ -394,9 +394,6 @@ impl Runner<'_> {
         } else if emulator::known_major_version(copy.process()?) < Some(10) {
             activation::forestall_abort(connection, domain)?;
         }
-        if let Some(proven) = copy.record().proven {
-            proven.heritage.before_resume(&copy.libvirt, (connection, domain));
-        }
         before_resume(copy, connection)?;
         flash::store(connection, copy, &arrival.flash()?)
     }

@@ -236,13 +236,11 @@ impl Libvirt {
         let mut targets = Vec::new();
         for (wanted, expected) in copied {
             let path = wanted.path.clone();
-            let older = loan.and_then(|loan| loan.own_device((storage, connection), &wanted));
             let is_ordered = chooser == Chooser::Caller;
-            let target = Target::check(storage, (connection, domain), (wanted, older), is_ordered);
+            let target = Target::check(storage, (connection, domain), wanted, is_ordered);
             let mut target = target.map_err(DiskError::of_target(&path))?;
-            let is_on_own_base = target.older.is_some() && target.lies_on.is_some();
             if let Expected::Vacant { base: Some(base), .. } = expected
-                && (target.place == Place::Missing || is_on_own_base)
+                && target.place == Place::Missing
             {
                 match self.prove_base(storage, (connection, domain), base, purpose) {
                     Ok(below) => {
@@ -256,7 +254,7 @@ impl Libvirt {
                     }
                 }
             }
-            loan.inspect(|loan| loan.offer((storage, connection), &mut target));
+            loan.inspect(|loan| loan.offer(storage, &mut target));
             // A caller's XML may name the chain, which then counts in place of the header's.
             let counts = chooser == Chooser::Decant || target.wanted.is_flat;
             let lies_on = target.lies_on.as_ref().map(|it| &it.0).filter(|_| counts);
@@ -444,8 +442,7 @@ impl ArrivingDisks {
             copy.hold_for(pid)?;
         }
         if self.is_decants && !self.targets.is_empty() {
-            let (monitor, may_seed) = ((connection, &self.domain), self.loan.is_some());
-            proven.heritage = Heritage::of(&self.libvirt, monitor, &self.targets, may_seed);
+            proven.heritage = Heritage::of((connection, &self.domain), &self.targets);
         }
         let new = self.targets.iter().filter(|it| it.place != Place::Given).filter_map(|it| {
             Some(ledger::Place { path: it.real.clone(), place: place_id(&it.found?).ok()? })
@@ -465,9 +462,8 @@ impl ArrivingDisks {
         }
         if let Some(loan) = &self.loan {
             let files = self.targets.iter().filter_map(|target| {
-                let copy = proven.copies.iter().find(|copy| copy.path == target.real);
-                let device = target.found?.is_device().then_some(&*target.wanted.path);
-                Some((target, device.or(copy.map(|copy| &*copy.partial))?))
+                let copy = proven.copies.iter().find(|copy| copy.path == target.real)?;
+                Some((target, &*copy.partial))
             });
             // That only has a retry send everything, unless an older seed has kept its version.
             let is_needed = self.targets.iter().any(|target| target.older.is_some());

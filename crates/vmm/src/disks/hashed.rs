@@ -4,6 +4,7 @@
 //! that honor them. The others are noticed by inotify, or by the file's size and modification time.
 //! That time alone would not do: `cp -p` can leave it as it was, and Nova touches a base whenever it
 //! uses that. The change time would not do either, since libvirt labels each image as QEMU starts.
+//! A write through a mapping or by Linux's AIO raises no event, so whoever could make one puts the hash in doubt.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,6 +17,9 @@ use super::find_image;
 use super::handover::{FORBIDS, READS, RESIZES, WRITES};
 use super::hashes::{Seal, remember, sha256};
 use crate::storage::{Handle, Locked, Stat, Storage};
+
+/// A guest's pause waits for no more than this to be read again.
+const MAX_BYTES_IN_PAUSE: u64 = 128 << 20;
 
 /// A file that has been hashed, and is watched from before that until this is dropped.
 pub struct Hashed {
@@ -50,20 +54,25 @@ enum Change {
     None,
     /// Someone has set the file's attributes, which accounts for its new time.
     Touched,
+    /// Someone has had it open for writing, as `touch` has. Only its contents tell whether it was written to.
+    Opened,
     Written,
 }
 
 impl History {
     fn change(self, now: Stamp) -> Change {
-        if self.events.intersects(ReadFlags::MODIFY | ReadFlags::QUEUE_OVERFLOW) {
+        let may_be_touched =
+            now.bytes == self.then.bytes && self.events.contains(ReadFlags::ATTRIB);
+        if self.events.intersects(ReadFlags::MODIFY | ReadFlags::QUEUE_OVERFLOW)
+            || now != self.then && !may_be_touched
+        {
             Change::Written
+        } else if self.events.contains(ReadFlags::CLOSE_WRITE) {
+            Change::Opened
         } else if now == self.then {
             Change::None
-        } else if now.bytes == self.then.bytes && self.events.contains(ReadFlags::ATTRIB) {
-            Change::Touched
         } else {
-            // inotify tells of no write through a mapping or by Linux's AIO.
-            Change::Written
+            Change::Touched
         }
     }
 }
@@ -134,16 +143,32 @@ impl Hashed {
         self.explain(has_its_hash())
     }
 
-    /// Fails if the file has been written to. It reads nothing, so a paused guest can wait for it.
+    /// Fails if the file may have been written to. It reads only a small file, and only if that is in doubt, so
+    /// a paused guest can wait for it.
     pub fn check(&self) -> Result<(), String> {
-        self.explain(
-            self.look(&mut self.history.lock()).map(|(change, _)| change != Change::Written),
-        )
+        let is_unchanged = || match self.look(&mut self.history.lock())? {
+            (Change::None | Change::Touched, _) => Ok(true),
+            (Change::Written, _) => Ok(false),
+            (Change::Opened, now) if now.bytes <= MAX_BYTES_IN_PAUSE => {
+                Ok(sha256(&self.storage, self.file)? == self.sha256)
+            }
+            (Change::Opened, _) => Err(io::Error::other(
+                "someone opened it for writing after it had been compared; try again",
+            )),
+        };
+        self.explain(is_unchanged())
     }
 
     /// The kernel sets a file's time before it tells of that, so the time is read first.
     fn look(&self, history: &mut History) -> io::Result<(Change, Stamp)> {
         let now = Stamp::of(&self.storage, self.file)?;
+        // Before the events, in which a writer shows only once it has closed the file.
+        if now != history.then
+            && !self.storage.is_on_network(&self.stat)?
+            && self.storage.may_have_writer(self.file)?
+        {
+            history.events |= ReadFlags::CLOSE_WRITE;
+        }
         if let Some(watch) = self.watch {
             history.events |= self.storage.events(watch)?;
         }
@@ -257,6 +282,25 @@ mod tests {
         hashed.check().unwrap();
         base.as_file().write_all_at(&[0], 0).unwrap();
         hashed.confirm().and_then(|()| hashed.check()).unwrap();
+    }
+
+    #[test]
+    fn a_write_through_a_mapping_is_noticed_behind_a_touch() {
+        for is_still_open in [false, true] {
+            let base = base().into_temp_path();
+            let hashed = Hashed::read(&base).unwrap();
+            let open =
+                is_still_open.then(|| File::options().read(true).write(true).open(&base).unwrap());
+            let script = "import mmap, os, sys\nfile = os.dup(0) if sys.argv[2] == 'true' else os.open(sys.argv[1], os.O_RDWR)\n\
+                          mmap.mmap(file, 0)[0] = 1\nos.utime(sys.argv[1])";
+            let mut python = Command::new("python3");
+            python.args(["-c", script]).arg(&base).arg(is_still_open.to_string());
+            python.stdin(
+                open.as_ref().map_or(Stdio::null(), |open| open.try_clone().unwrap().into()),
+            );
+            assert!(python.status().unwrap().success());
+            assert!(hashed.check().unwrap_err().contains("was written to"));
+        }
     }
 
     #[test]

@@ -23,7 +23,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE, WATCH_WRITERS, NEXT_WRITER };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE, WATCH_USERS, NEXT_USER };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -219,7 +219,7 @@ static long keep(int fd, pid_t pid)
 static long watch(const char *link)
 {
     int fd = inotify_init1(IN_NONBLOCK);
-    return fd < 0 || inotify_add_watch(fd, link, IN_MODIFY | IN_ATTRIB) < 0 ? -1 : fd;
+    return fd < 0 || inotify_add_watch(fd, link, IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE) < 0 ? -1 : fd;
 }
 
 /* The events of a file have no name, so each is just its header. One read takes a full queue. */
@@ -242,19 +242,21 @@ static long lease(const char *link, int kind)
     return is_granted;
 }
 
-static long watch_writers(const char *link)
+/* Adds a file to the `group`, or to a new one if that is negative. */
+static long watch_users(const char *link, int group)
 {
-    int fd = fanotify_init(FAN_CLASS_NOTIF | FAN_NONBLOCK, O_RDONLY);
-    return fd < 0 || fanotify_mark(fd, FAN_MARK_ADD, FAN_CLOSE_WRITE, AT_FDCWD, link) < 0 ? -1 : fd;
+    int fd = group < 0 ? fanotify_init(FAN_CLASS_NOTIF | FAN_NONBLOCK, O_RDONLY) : group;
+    return fd < 0 || fanotify_mark(fd, FAN_MARK_ADD, FAN_OPEN | FAN_CLOSE_WRITE, AT_FDCWD, link) < 0 ? -1 : fd;
 }
 
-static long next_writer(int fd)
+/* Gives twice the process's number, and one more if it has closed a file that it had open for writing. */
+static long next_user(int fd)
 {
     struct fanotify_event_metadata event;
     if (read(fd, &event, sizeof event) < 0)
         return -1;
     close(event.fd);
-    return event.mask & FAN_Q_OVERFLOW ? 0 : event.pid;
+    return event.mask & FAN_Q_OVERFLOW ? 1 : 2L * event.pid + !!(event.mask & FAN_CLOSE_WRITE);
 }
 
 static long serve(int fd, int64_t number, char *path)
@@ -280,8 +282,8 @@ static long serve(int fd, int64_t number, char *path)
     case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
     case EVENTS: return events(fd);
     case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path, number);
-    case WATCH_WRITERS: sprintf(path, "/proc/self/fd/%d", fd); return watch_writers(path);
-    case NEXT_WRITER: return next_writer(fd);
+    case WATCH_USERS: sprintf(path, "/proc/self/fd/%d", fd); return watch_users(path, number);
+    case NEXT_USER: return next_user(fd);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

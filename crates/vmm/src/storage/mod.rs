@@ -16,7 +16,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::inotify::ReadFlags;
@@ -32,6 +32,13 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The paths on which a helper is stuck. They are not asked for again, or helpers would pile up.
 static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+
+/// What each helper calls itself.
+const NAME: &str = "decant-storage";
+
+/// The helpers that have lately opened a file for writing, and when. Their numbers are soon given again.
+static LOCKERS: Mutex<BTreeMap<u32, Instant>> = Mutex::new(BTreeMap::new());
+const LOCKERS_TIME: Duration = Duration::from_secs(120);
 
 const PATH_BYTES: usize = 4096;
 const REPLY_BYTES: usize = 88;
@@ -59,8 +66,8 @@ enum Operation {
     Watch,
     Events,
     Lease,
-    WatchWriters,
-    NextWriter,
+    WatchUsers,
+    NextUser,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -106,6 +113,25 @@ pub struct Stat {
     pub group: u32,
 }
 
+/// Whether a process is a helper, or was one that has just opened a file for writing. A helper does that to lock
+/// an image or to pass it on, and never writes to it.
+pub fn is_helper(pid: u32) -> bool {
+    let name = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    match name.strip_suffix(b"\0") {
+        Some(name) => name == NAME.as_bytes(),
+        None => LOCKERS.lock().get(&pid).is_some_and(|since| since.elapsed() < LOCKERS_TIME),
+    }
+}
+
+/// The processes that have used some files. 0 stands for any that cannot be named.
+#[derive(Debug, Default)]
+pub struct Users {
+    /// Those that have opened one, in any mode.
+    pub openers: BTreeSet<u32>,
+    /// Those that have closed one which they had open for writing, or mapped so.
+    pub writers: BTreeSet<u32>,
+}
+
 /// Another open file's lock on a byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Locked {
@@ -134,7 +160,7 @@ impl Storage {
         program.write_all(PROGRAM)?;
         let (socket, theirs) = UnixStream::pair()?;
         let mut command = Command::new(format!("/proc/self/fd/{}", program.as_raw_fd()));
-        command.arg0("decant-storage").env_clear();
+        command.arg0(NAME).env_clear();
         let child = command.stdin(OwnedFd::from(theirs)).stdout(output).stderr(Stdio::null());
         let child = child.spawn()?;
         let (socket, (paths, stuck_on)) = (Some(Socket::new(socket)).into(), Default::default());
@@ -207,6 +233,11 @@ impl Storage {
 
     /// Opens a file that has been found.
     pub fn open(&self, file: Handle, flags: OFlags) -> io::Result<Handle> {
+        if flags.contains(OFlags::RDWR) {
+            let mut lockers = LOCKERS.lock();
+            lockers.retain(|_, since| since.elapsed() < LOCKERS_TIME);
+            lockers.insert(self.pid, Instant::now());
+        }
         self.on(Operation::Open, file, flags.bits().into()).map(Handle)
     }
 
@@ -268,19 +299,21 @@ impl Storage {
         self.on(Operation::Lease, file, libc::F_WRLCK.into()).map(|is_granted| is_granted == 0)
     }
 
-    /// Has the kernel note each process that closes a file which it had open for writing, or mapped so.
-    pub fn watch_writers(&self, file: Handle) -> io::Result<Handle> {
-        self.on(Operation::WatchWriters, file, 0).map(Handle)
+    /// Has the kernel note each process that opens a file, or closes it after opening it for writing. The file
+    /// joins an `earlier` watch, if there is one.
+    pub fn watch_users(&self, file: Handle, earlier: Option<Handle>) -> io::Result<Handle> {
+        self.on(Operation::WatchUsers, file, earlier.map_or(-1, |watch| watch.0)).map(Handle)
     }
 
-    /// The processes that such a [watch](Self::watch_writers) has noted since it was last asked. 0 stands for
-    /// any that it cannot name.
-    pub fn writers(&self, watch: Handle) -> io::Result<BTreeSet<u32>> {
-        let mut all = BTreeSet::new();
+    /// The processes that such a [watch](Self::watch_users) has noted since it was last asked.
+    pub fn users(&self, watch: Handle) -> io::Result<Users> {
+        let mut users = Users::default();
         loop {
-            match self.on(Operation::NextWriter, watch, 0) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(all),
-                pid => all.insert(pid? as u32),
+            match self.on(Operation::NextUser, watch, 0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(users),
+                Err(error) => return Err(error),
+                Ok(event) if event % 2 == 0 => users.openers.insert((event / 2) as u32),
+                Ok(event) => users.writers.insert((event / 2) as u32),
             };
         }
     }

@@ -116,12 +116,11 @@ pub(crate) struct Target {
 }
 
 impl Target {
-    /// Changes nothing. `is_ordered` is for the proxy's caller, who has chosen this host and path. A device
-    /// need not be blank if it is known to be an `older` copy.
+    /// Changes nothing. `is_ordered` is for the proxy's caller, who has chosen this host and path.
     pub fn check(
         storage: &Storage,
         (libvirt, domain): (&mut Connection, &Domain),
-        (wanted, older): (Wanted, Option<OlderCopy>),
+        wanted: Wanted,
         is_ordered: bool,
     ) -> io::Result<Self> {
         let (real, found) = follow(storage, &wanted.path)?;
@@ -132,8 +131,7 @@ impl Target {
             return Err(io::Error::other(why));
         }
         let is_named = !users.is_empty();
-        let target =
-            Self::judge(storage, domain, (wanted, older), (real, found), (is_ordered, is_named));
+        let target = Self::judge(storage, domain, wanted, (real, found), (is_ordered, is_named));
         target.map(|target| Self { is_named, ..target })
     }
 
@@ -141,7 +139,7 @@ impl Target {
     fn judge(
         storage: &Storage,
         domain: &Domain,
-        (wanted, older): (Wanted, Option<OlderCopy>),
+        wanted: Wanted,
         (real, found): (PathBuf, Option<(Handle, Stat)>),
         (is_ordered, is_named): (bool, bool),
     ) -> io::Result<Self> {
@@ -192,10 +190,7 @@ impl Target {
         // The caller's copy may leave out what the overlay that it has chosen lies on.
         let keeps_backing = is_ordered && !wanted.is_flat;
         let backing = occupant.backing().filter(|_| keeps_backing);
-        let older = older.filter(|_| is_device);
-        if older.is_some() {
-            // Only this host's moves have written to it, so it is not the source's either.
-        } else if relation == Relation::Unknown {
+        if relation == Relation::Unknown {
             check_contents_differ(&wanted, &occupant)?;
         } else if is_replaceable && layout::is_unused(&real) {
             let wanted = Wanted { backing, ..wanted };
@@ -250,7 +245,7 @@ impl Target {
             is_empty_overlay,
             lies_on,
             is_named,
-            older,
+            older: None,
         })
     }
 
@@ -356,9 +351,6 @@ impl Target {
         if let Some(stat) = self.found.filter(|_| self.has_bitmaps) {
             let failed = |error| io::Error::other(format!("its old bitmaps stay: {error}"));
             Alone::new(path, format, stat.is_device()).remove_bitmaps().map_err(failed)?;
-            if self.older.is_some() {
-                self.blank_at = Some(write_stamp(&self.real)?);
-            }
         }
         Ok(())
     }

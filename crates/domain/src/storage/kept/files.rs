@@ -1,8 +1,8 @@
-//! What is done to a seed's file or device. The caller has the domain's [claim](super::claim).
+//! What is done to a seed's file. The caller has the domain's [claim](super::claim).
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, lchown};
+use std::os::unix::fs::{PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,24 +27,15 @@ const LABEL_ATTRIBUTES: &[u8] = b"trusted.libvirt.security.";
 const LOOKS: usize = 10;
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// The file or device at `path`, if it is the one of that `place`.
+/// The file at `path`, if it is the one of that `place`.
 pub(super) fn find(storage: &Storage, path: &Path, place: &str) -> Option<(Handle, Stat)> {
     find_image(storage, path).ok().filter(|(_, stat)| place_id(stat).is_ok_and(|id| id == place))
 }
 
-/// Whether another process has the seed open, or a file system or a device lies on it. A dry run, or udev, has
-/// it open only for a moment.
-pub(super) fn is_in_use(storage: &Storage, seed: &Seed, file: Handle) -> io::Result<bool> {
-    is_open(|| match seed.is_device() {
-        true => Ok(File::options().read(true).custom_flags(libc::O_EXCL).open(&seed.file).is_err()),
-        false => storage.may_be_open(file),
-    })
-}
-
-/// Whether a file `seems_open` for longer than a moment.
-pub(super) fn is_open(seems_open: impl Fn() -> io::Result<bool>) -> io::Result<bool> {
+/// Whether another process has a file open for longer than a moment, as a dry run has.
+pub(super) fn is_open(storage: &Storage, file: Handle) -> io::Result<bool> {
     for _ in 0..LOOKS {
-        if !seems_open()? {
+        if !storage.may_be_open(file)? {
             return Ok(false);
         }
         std::thread::sleep(LOOK_INTERVAL);
@@ -61,7 +52,7 @@ fn read_start(seed: &Seed) -> io::Result<Vec<u8>> {
 /// Says why the seed cannot become the `wanted` disk, or gives the backing file that its header names.
 pub(super) fn examine(seed: &Seed, wanted: &Wanted) -> io::Result<Option<(PathBuf, String)>> {
     let start = &read_start(seed)?;
-    let (medium, format) = (Medium::local(&seed.file, seed.is_device()), &*wanted.format);
+    let (medium, format) = (Medium::local(&seed.file, false), &*wanted.format);
     let is_encrypted = wanted.is_encrypted;
     let occupant = Occupant { medium, format, is_encrypted, may_be_open: true, start };
     let header = occupant.header();
@@ -69,7 +60,7 @@ pub(super) fn examine(seed: &Seed, wanted: &Wanted) -> io::Result<Option<(PathBu
     let fits = seed.format == format
         && match format {
             "qcow2" => header.is_plain() && header.bytes() == Some(wanted.bytes),
-            "raw" => seed.is_device() || seed.file.metadata()?.len() == wanted.bytes,
+            "raw" => seed.file.metadata()?.len() == wanted.bytes,
             _ => false,
         };
     let backing = occupant.backing();
@@ -123,7 +114,7 @@ pub(super) fn take_back(domain: &Domain, seed: &Seed) -> io::Result<()> {
     } else if seed.is_partial_copy() {
         disown(&seed.file)?;
     }
-    let state = State::Sealed { seal: Seal::of(&seed.file, None)?, version: *version };
+    let state = State::Sealed { seal: Seal::of(&seed.file)?, version: *version };
     register::update(domain, |register| register.put(Seed { state, ..seed.clone() }))
 }
 
@@ -132,7 +123,7 @@ fn is_mounted(file: &Path) -> bool {
     file.parent().and_then(|parent| fs::read_dir(parent).ok()?.next()).is_some()
 }
 
-/// Removes a partial copy. Anything else is only no seed any more.
+/// Removes a partial copy. What else 0.4.0 has listed stays as it is.
 pub(super) fn forget(domain: &Domain, seed: &Seed) -> io::Result<()> {
     if seed.is_partial_copy() {
         unless_missing(OwnFiles::of_host().remove(&seed.file))?;

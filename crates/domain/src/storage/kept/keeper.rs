@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use decant_api::disks::Expected;
+use decant_api::disks::{Expected, Image};
 use decant_api::seeds::{SeedOrder, SeedOrigin};
 use decant_libvirt::Domain;
 use decant_vmm::blocks::BlockFlows;
@@ -34,6 +34,7 @@ use crate::storage::files::own_files::{OwnFiles, partial_name};
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img;
 use crate::storage::seed::layout;
+use crate::storage::writer_watch::WriterWatch;
 
 /// Held from a check of the space until the register has its booking.
 static BOOKING: Mutex<()> = Mutex::new(());
@@ -124,11 +125,12 @@ impl Shared {
                     _ => Answer::Refused(error.to_string()),
                 }),
             },
-            Question::Close { flow, version } => match pass::close(self.domain.uuid, flow, version)
-            {
-                Ok(()) => Answer::Closed,
-                Err(error) => Answer::Busy(format!("cannot seal its seeds: {error}")),
-            },
+            Question::Close { flow, version } => {
+                match pass::close(self.domain.uuid, flow, version) {
+                    Ok(()) => Answer::Closed,
+                    Err(error) => Answer::Busy(format!("cannot seal its seeds: {error}")),
+                }
+            }
         };
         refresh_stock();
         self.has_sealed.fetch_or(matches!(answer, Answer::Closed), Relaxed);
@@ -140,6 +142,8 @@ impl Shared {
         let is_copied =
             |disk: &&OfferedDisk| matches!(disk.image.expected, Expected::Vacant { .. });
         let images = Vec::from_iter(disks.iter().filter(is_copied).map(|disk| disk.image.clone()));
+        // Before their proof, so that no write falls between the two.
+        let bases = WriterWatch::start(&[], &bases_of(&images))?;
         let mut targets = libvirt.check_for_seeds(domain, &images, &loan)?;
         targets.retain(|target| {
             matches!(target.place, Place::Missing | Place::Seeded) && !target.is_named
@@ -168,7 +172,8 @@ impl Shared {
             holdings.insert(path.clone(), holding);
         }
         drop(booking);
-        let ticket = pass::open((&*self.flows, &self.source), (domain, loan.into_claim()), seeds)?;
+        let (flows, claim) = ((&*self.flows, &*self.source), loan.into_claim());
+        let ticket = pass::open(flows, (domain, claim), seeds, bases)?;
         Ok(Answer::Opened { ticket, disks: holdings })
     }
 
@@ -183,10 +188,9 @@ impl Shared {
         let (chain, version) =
             (chain_of(target, disk)?, older.as_ref().and_then(|old| old.version));
         let earlier = loan.seed_for(wanted).filter(|_| older.is_some());
-        let partial = earlier.as_ref().filter(|seed| seed.is_partial_copy());
         let mut seed = Seed {
             path: wanted.path.clone(),
-            file: partial.map_or_else(|| partial_name(real), |seed| seed.file.clone()),
+            file: earlier.as_ref().map_or_else(|| partial_name(real), |seed| seed.file.clone()),
             place: earlier.as_ref().map(|seed| seed.place.clone()).unwrap_or_default(),
             format: wanted.format.clone(),
             origin: SeedOrigin::Ahead,
@@ -200,11 +204,7 @@ impl Shared {
         older.iter().try_for_each(OlderCopy::check_unwritten)?;
         put(&seed)?;
         let mut stamp = older.as_ref().map(|older| older.write_stamp.clone());
-        let holding = if let Some(earlier) = &earlier {
-            partial
-                .is_none()
-                .then(|| OwnFiles::of_host().adopt(&earlier.file, &seed.file))
-                .transpose()?;
+        let holding = if earlier.is_some() {
             if files::groom(&seed)? {
                 stamp = None;
             }
@@ -226,6 +226,17 @@ impl Shared {
         let write_stamp = stamp.map_or_else(|| write_stamp(&seed.file), Ok)?;
         Ok((Opening { seed, bytes: wanted.bytes, chain, version, write_stamp }, holding))
     }
+}
+
+/// The backing files that the source offers to leave out, as far as this host has their paths.
+fn bases_of(images: &[Image]) -> Vec<PathBuf> {
+    let bases = images.iter().filter_map(|image| match &image.expected {
+        Expected::Vacant { base, .. } => base.as_ref(),
+        _ => None,
+    });
+    let paths = bases.flat_map(|base| &base.images).map(|image| image.path.clone());
+    let Ok(storage) = Storage::spawn() else { return Vec::new() };
+    paths.filter(|path| storage.find(path).is_ok()).collect()
 }
 
 /// The proven backing files on which the target's seed lies, with their formats.

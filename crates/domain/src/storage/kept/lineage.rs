@@ -1,4 +1,4 @@
-//! Which old disks a guest has outgrown: those that its completed moves have left behind, as long as one run of
+//! Which old disks `host clean` may remove. A guest has outgrown those that its completed moves have left behind, as long as one run of
 //! it, handed from QEMU to QEMU, has held the disk ever since.
 //!
 //! A disk that no QEMU holds can be restored from a backup, and nothing in the file tells that from the guest's
@@ -12,13 +12,12 @@ use std::path::PathBuf;
 use decant_api::MigrationId;
 use decant_api::cleaning::DiskLineage;
 use decant_libvirt::{Connection, Domain};
-use decant_sabotage::Sabotage;
 use decant_vmm::disks::place_id;
 use decant_vmm::storage::Storage;
 use serde::{Deserialize, Serialize};
 
+use super::files;
 use super::register::{self, Descent, Tenure};
-use super::{files, recordings};
 use crate::storage::copies::copy_targets::Target;
 use crate::{Libvirt, find_qemu};
 
@@ -32,9 +31,6 @@ pub(crate) struct Heritage {
     pub id: Option<MigrationId>,
     /// Each lacks that move.
     descents: Vec<Descent>,
-    /// The paths of those disks whose writes are recorded for the way back.
-    #[serde(default)]
-    recorded: Vec<PathBuf>,
 }
 
 /// The images that a domain's QEMU has open, each by its path.
@@ -74,12 +70,7 @@ pub fn disk_lineages(libvirt: &Libvirt, domain: &Domain) -> io::Result<Vec<DiskL
 impl Heritage {
     /// Call it after Prepare, while the `targets` have their real names. Without an answer from libvirt they
     /// have no lineage.
-    pub fn of(
-        libvirt: &Libvirt,
-        (connection, domain): (&mut Connection, &Domain),
-        targets: &[Target],
-        may_seed: bool,
-    ) -> Self {
+    pub fn of((connection, domain): (&mut Connection, &Domain), targets: &[Target]) -> Self {
         let tenures = tenures(connection, domain).unwrap_or_default();
         let descent = |Target { wanted, found, .. }: &Target| {
             let moves = wanted.lineage.iter().copied().take(MAX_MOVES - 1).collect();
@@ -90,51 +81,14 @@ impl Heritage {
                 moves,
             })
         };
-        let is_recorded = |Target { wanted, found, .. }: &&Target| {
-            let is_large = wanted.bytes >= libvirt.seed_min_bytes();
-            found
-                .is_some_and(|found| may_seed && wanted.can_seed && (is_large || found.is_device()))
-        };
-        let recorded =
-            targets.iter().filter(is_recorded).map(|it| it.wanted.path.clone()).collect();
-        Self { id: None, descents: targets.iter().filter_map(descent).collect(), recorded }
-    }
-
-    /// Has QEMU record what the source's old disks will lack. Call it between Finish and the resume. A failure
-    /// only has the way back go by digests.
-    pub fn before_resume(
-        &self,
-        libvirt: &Libvirt,
-        (connection, domain): (&mut Connection, &Domain),
-    ) {
-        if libvirt.reuse_old_disks && !Sabotage::WayBackBitmapLate.is_on() {
-            self.record(connection, domain);
-        }
+        Self { id: None, descents: targets.iter().filter_map(descent).collect() }
     }
 
     /// Call it once the move has completed.
-    pub fn complete(&self, libvirt: &Libvirt, domain: &Domain) -> io::Result<()> {
+    pub fn complete(&self, domain: &Domain) -> io::Result<()> {
         let Some(id) = self.id.filter(|_| !self.descents.is_empty()) else { return Ok(()) };
         let mut descents = self.descents.clone();
         descents.iter_mut().for_each(|descent| descent.moves.insert(0, id));
-        register::update(domain, |register| register.descents = descents)?;
-        if self.recorded.is_empty() {
-            return Ok(());
-        }
-        let mut connection = libvirt.connect().map_err(io::Error::other)?;
-        if Sabotage::WayBackBitmapLate.is_on() {
-            std::thread::sleep(std::time::Duration::from_secs(1));
-            self.record(&mut connection, domain);
-        }
-        recordings::mark_ends((&mut connection, domain), id).map_err(io::Error::other)
-    }
-
-    fn record(&self, connection: &mut Connection, domain: &Domain) {
-        let paths = Vec::from_iter(self.recorded.iter().map(PathBuf::as_path));
-        if let Some(id) = self.id.filter(|_| !paths.is_empty())
-            && let Err(error) = recordings::begin_at_arrival((connection, domain), id, &paths)
-        {
-            tracing::info!(vm = domain.name, %error, "its way back will go by digests");
-        }
+        register::update(domain, |register| register.descents = descents)
     }
 }

@@ -6,21 +6,19 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use decant_api::seeds::SeedOrigin;
-use decant_libvirt::{Connection, Domain};
+use decant_libvirt::Domain;
 use decant_sabotage::Sabotage;
 use decant_vmm::disks::{find_image, place_id};
 use decant_vmm::storage::Storage;
 
 use super::claim::{Claim, User};
 use super::register::{self, Seed, State};
-use super::rules::{self, Use};
 use super::seal::Seal;
-use super::{files, pass};
-use crate::inventory::users::users;
+use super::{files, pass, rules};
+use crate::Libvirt;
 use crate::storage::copies::copy_targets::{OlderCopy, Place, Target, Wanted};
 use crate::storage::copies::long_reads::write_stamp;
 use crate::storage::images::qemu_img::Alone;
-use crate::{Libvirt, ledger};
 
 /// How long a move waits for a pass to give way. It then does without the seeds.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -55,24 +53,11 @@ impl Loan {
         self.claim.take().expect("only a dry run has none")
     }
 
-    /// The device at a disk's path, if it holds nothing but an older copy of that disk.
-    pub fn own_device(
-        &self,
-        (storage, connection): (&Storage, &mut Connection),
-        wanted: &Wanted,
-    ) -> Option<OlderCopy> {
-        let seed = self.seed_for(wanted).filter(Seed::is_device)?;
-        let older = self.examine((storage, connection), &seed, wanted);
-        older.inspect_err(|why| self.pass_over(&seed, why)).ok()
-    }
-
     /// Has a `target` that would get a new file take a seed instead, if there is one for it. Call it once the
     /// target's base is proven, or is not.
-    pub fn offer(&self, (storage, connection): (&Storage, &mut Connection), target: &mut Target) {
-        let Some(seed) = self.seed_for(&target.wanted).filter(|seed| !seed.is_device()) else {
-            return;
-        };
-        let take = |connection: &mut Connection| {
+    pub fn offer(&self, storage: &Storage, target: &mut Target) {
+        let Some(seed) = self.seed_for(&target.wanted) else { return };
+        let take = || {
             let Target { wanted, real, .. } = &*target;
             let directory = real.parent().unwrap_or(real).metadata()?;
             // Until Prepare has ended, the seed has the disk's name. A definition could start a guest on it.
@@ -81,7 +66,7 @@ impl Loan {
             } else if seed.file.metadata()?.dev() != directory.dev() {
                 return Err(io::Error::other("it is on another file system"));
             }
-            let older = self.examine((storage, connection), &seed, wanted)?;
+            let older = self.examine(storage, &seed, wanted)?;
             let is_proven = |(base, format): &(PathBuf, String)| {
                 let find = |base: &Path| find_image(storage, &wanted.path.with_file_name(base));
                 wanted.backing.as_ref().is_some_and(|(proven, its_format)| {
@@ -94,7 +79,7 @@ impl Loan {
                 false => Err(io::Error::other("it does not lie on the base that a new copy would")),
             }
         };
-        match take(connection) {
+        match take() {
             Ok(older) => target.take_older(older),
             Err(why) => self.pass_over(&seed, &why),
         }
@@ -102,52 +87,31 @@ impl Loan {
 
     pub(super) fn seed_for(&self, wanted: &Wanted) -> Option<Seed> {
         let mut seeds = register::read(self.domain.uuid).seeds.into_iter();
-        seeds.find(|seed| wanted.can_seed && seed.path == wanted.path)
+        seeds.find(|seed| wanted.can_seed && seed.path == wanted.path && seed.is_partial_copy())
     }
 
-    fn examine(
-        &self,
-        (storage, connection): (&Storage, &mut Connection),
-        seed: &Seed,
-        wanted: &Wanted,
-    ) -> io::Result<OlderCopy> {
+    fn examine(&self, storage: &Storage, seed: &Seed, wanted: &Wanted) -> io::Result<OlderCopy> {
         let refuse = |why| Err(io::Error::other(why));
-        let Some((file, stat)) = files::find(storage, &seed.file, &seed.place) else {
+        let Some((file, _)) = files::find(storage, &seed.file, &seed.place) else {
             return refuse("it has gone");
         };
-        let write_stamp = write_stamp(&seed.file)?;
-        let sealed = if let State::Sealed { seal, .. } = &seed.state { Some(seal) } else { None };
-        let now = match self.claim.is_some() || seed.is_device() {
-            true => Seal::of(&seed.file, sealed)?,
-            false => Seal::at_a_glance(&seed.file, sealed)?,
-        };
-        let version = match rules::allow(seed, &now, &wanted.lineage) {
-            Use::Forbidden => {
-                return refuse("it has been changed, or may be newer than the guest's");
-            }
-            Use::Compare => None,
-            Use::Since(version) => Some(version),
-        };
-        if seed.left_by.is_some() {
-            let is_other = |user: &Domain| !seed.is_device() || user.uuid != self.domain.uuid;
-            if !self.libvirt.reuse_old_disks {
-                return refuse("`reuse_old_disks` is off");
-            } else if ledger::read(self.domain.uuid)?.departure.is_some() {
-                return refuse("the move that has left it is in doubt");
-            } else if users(connection, &seed.file, Some(&stat), false)?.iter().any(is_other)
-                || seed.file.metadata()?.nlink() > 1
-            {
-                return refuse("a domain names it, or it has another name");
-            }
+        if matches!(seed.state, State::Lent { .. }) {
+            return refuse("it is still lent to an earlier move");
         }
+        let write_stamp = write_stamp(&seed.file)?;
+        let now = match self.claim {
+            Some(_) => Seal::of(&seed.file)?,
+            None => Seal::at_a_glance(&seed.file)?,
+        };
+        let version = rules::version_of(seed, &now);
         let backing = files::examine(seed, wanted)?;
         // A pass may be writing what a dry run looks at.
         if self.claim.is_some() {
-            if files::is_in_use(storage, seed, file)? {
+            if files::is_open(storage, file)? {
                 return refuse("someone has it open");
             } else if seed.format == "qcow2" && version.is_none() {
                 // Two of the guest's clusters in one place would not show in their digests.
-                Alone::new(&seed.file, "qcow2", seed.is_device()).check()?;
+                Alone::new(&seed.file, "qcow2", false).check()?;
             }
         }
         Ok(OlderCopy { file: seed.file.clone(), version, write_stamp, backing })
@@ -157,7 +121,7 @@ impl Loan {
     fn pass_over(&self, seed: &Seed, why: &io::Error) {
         if self.claim.is_some() {
             tracing::info!(vm = self.domain.name, path = ?seed.file, %why, "a seed is not used");
-            _ = seed.is_partial_copy().then(|| files::forget(&self.domain, seed));
+            _ = files::forget(&self.domain, seed);
         }
     }
 
@@ -167,17 +131,13 @@ impl Loan {
         let version = older.version;
         let seed = self.seed_for(&target.wanted).ok_or(io::ErrorKind::NotFound)?;
         tracing::info!(vm = self.domain.name, path = ?seed.file, ?version, "a copy starts from a seed");
-        if seed.is_device() {
-            return Ok(());
-        }
         older.check_unwritten().and_then(|()| files::groom(&seed))?;
         let (real, write_stamp) = (target.real.clone(), write_stamp(&seed.file)?);
         let seed = Seed { state: State::Lent { real, write_stamp, version }, ..seed };
         register::update(&self.domain, |register| register.put(seed))
     }
 
-    /// Notes that the move is about to write these copies, each at its partial name or on its device. They are
-    /// seeds if it fails.
+    /// Notes that the move is about to write these copies, each at its partial name. They are seeds if it fails.
     pub fn begin<'a>(
         &self,
         copies: impl Iterator<Item = (&'a Target, &'a Path)>,
@@ -185,11 +145,10 @@ impl Loan {
         let mut seeds = Vec::new();
         for (Target { wanted, found, older, .. }, file) in copies {
             let Some(found) = found.filter(|_| wanted.can_seed) else { continue };
-            if older.is_some() || found.is_device() || wanted.space >= self.libvirt.seed_min_bytes()
-            {
+            if older.is_some() || wanted.space >= self.libvirt.seed_min_bytes() {
                 seeds.push(Seed {
                     path: wanted.path.clone(),
-                    file: if found.is_device() { &*wanted.path } else { file }.into(),
+                    file: file.into(),
                     place: place_id(&found)?,
                     format: wanted.format.clone(),
                     origin: SeedOrigin::FailedMove,

@@ -1,19 +1,16 @@
-//! Seeds that outlive a move, so that nothing is sent twice. See `journal/keeping-seeds.md`.
+//! Seeds that outlive a move, so that nothing is sent twice. See `journal/trusting-contents.md`.
 //!
 //! ```text
-//!   the guest leaves ──▶ SEALED, under its old-disk name ─┐
-//!                                                         ├─ a move ─▶ LENT ─ Prepare ─▶ OPEN ─▶ the guest's disk
-//!   an order ─▶ OPEN ◀─ a pass ─▶ SEALED, a partial copy ─┤             │                  │ the move fails
-//!                                                         └─────────────┴──────────────────┘
+//!   an order ─▶ OPEN ◀─ a pass ─▶ SEALED ─ a move ─▶ LENT ─ Prepare ─▶ OPEN ─▶ the guest's disk
+//!                                   ▲                 │                  │ the move fails
+//!                                   └─────────────────┴──────────────────┘
 //! ```
 //!
-//! Two questions are kept apart, and [`rules`] answers both.
+//! A seed is always a partial copy that decant has made. A guest's [old disk](old_disks) is none.
 //!
-//! **May it be overwritten?** A partial copy always may. An old disk or a device may only if nobody has changed
-//! it since it was [sealed](seal), and an old disk only for a guest that [descends from it](lineage).
-//!
-//! **What does it lack?** Digests tell, whatever has happened. They are spared only if the seal holds, and the
-//! source has [recorded](recordings) every write since the *version* that the seal names.
+//! Digests tell what a seed lacks, whatever has happened. [`rules`] spares them only if a copy ahead has compared
+//! the seed, its [seal] holds, and the source has [recorded](recordings) every change since the *version* that
+//! the seal names.
 
 pub(crate) mod claim;
 mod files;

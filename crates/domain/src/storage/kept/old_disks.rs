@@ -7,7 +7,6 @@ use decant_api::cleaning::{OldDisk, RemoveOldDisk, SetAsideFile};
 use decant_libvirt::Domain;
 use decant_vmm::storage::Storage;
 
-use super::claim::{Claim, User};
 use super::register::{self, Left, Register};
 use super::upkeep::refresh_stock;
 use super::{files, now_ms};
@@ -36,9 +35,6 @@ pub enum KeptAside {
     /// A program reads or writes it.
     #[error("a process has it open")]
     Open,
-    /// It may be a seed just now.
-    #[error("its guest's disks are being copied here; try again later")]
-    Busy,
     /// The storage or libvirt has failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -95,7 +91,6 @@ impl Libvirt {
         let Some((domain, left)) = all().find(is_meant) else {
             return if file.try_exists()? { Err(KeptAside::Unknown) } else { Ok(()) };
         };
-        let _claim = Claim::take(domain.uuid, User::Other).map_err(|_| KeptAside::Busy)?;
         if files_in_doubt().contains(&left.file) {
             return Err(KeptAside::InDoubt);
         } else if file.try_exists()? {
@@ -103,10 +98,7 @@ impl Libvirt {
             OwnFiles::of_host().remove(file)?;
             tracing::info!(vm = domain.name, ?file, "removed an old disk");
         }
-        register::update(&domain, |register| {
-            register.left.retain(|left| left.file != file);
-            register.seeds.retain(|seed| seed.file != file);
-        })?;
+        register::update(&domain, |register| register.left.retain(|left| left.file != file))?;
         refresh_stock();
         Ok(())
     }
@@ -118,7 +110,7 @@ impl Libvirt {
         let mut connection = self.connect().map_err(io::Error::other)?;
         if let Some(user) = users(&mut connection, &left.file, Some(&stat), false)?.pop() {
             Err(KeptAside::Named(user.name))
-        } else if files::is_open(|| storage.may_be_open(handle))? {
+        } else if files::is_open(&storage, handle)? {
             Err(KeptAside::Open)
         } else if write_stamp(&left.file)? != left.write_stamp {
             Err(KeptAside::Changed)

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use decant_libvirt::{Domain, Uuid};
 use decant_sabotage::Sabotage;
 use decant_vmm::blocks::{BlockFlows, DiskReader, DiskWriter, Intake, Ticket};
-use decant_vmm::storage::{Handle, Storage};
+use decant_vmm::storage::Storage;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -27,9 +27,10 @@ use super::register::{self, Seed, State, Version};
 use super::seal::Seal;
 use crate::storage::copies::long_reads::write_stamp;
 use crate::storage::copies::space::is_short;
-use crate::storage::nbd::{Client, Pool};
+use crate::storage::nbd::{Client, Context, Pool};
 use crate::storage::seed::tap::REQUEST_TIMEOUT;
 use crate::storage::seed::writer::Writer;
+use crate::storage::writer_watch::WriterWatch;
 
 const SOCKETS: &str = "/run/libvirt/decant-seeds";
 
@@ -60,6 +61,8 @@ struct Pass {
     domain: Domain,
     intake: Arc<dyn Intake>,
     disks: Vec<OpenSeed>,
+    /// `qemu-nbd` fills the rest of each new cluster from a base, and a comparison reads through them.
+    bases: WriterWatch,
     _claim: Claim,
 }
 
@@ -67,19 +70,15 @@ struct OpenSeed {
     opening: Opening,
     writer: Arc<SeedWriter>,
     server: Option<Server>,
+    /// The pass's own writes would hide anyone else's from the seal.
     watch: WriterWatch,
-}
-
-/// Tells whether anyone else has had a seed open for writing. The pass's own writes hide that from the seal.
-struct WriterWatch {
-    storage: Storage,
-    file: Handle,
-    watch: Handle,
 }
 
 /// Stops short of its file system's margin, and remembers any failure.
 struct SeedWriter {
     writer: Writer,
+    /// Tells where a qcow2 seed reads as zeros already.
+    map: Option<Pool>,
     file: File,
     has_failed: AtomicBool,
 }
@@ -96,24 +95,27 @@ pub(super) fn open(
     (flows, source): (&dyn BlockFlows, &str),
     (domain, claim): (&Domain, Claim),
     seeds: Vec<Opening>,
+    bases: WriterWatch,
 ) -> io::Result<Ticket> {
     let mut disks = Vec::new();
     for opening in seeds {
         let Seed { file: path, format, .. } = &opening.seed;
-        let watch = WriterWatch::start(path)?;
-        if write_stamp(path)? != opening.write_stamp {
+        let watch = WriterWatch::start(std::slice::from_ref(path), &[])?;
+        let is_watched = |(base, _): &(PathBuf, String)| bases.has(base);
+        if write_stamp(path)? != opening.write_stamp || !opening.chain.iter().all(is_watched) {
             return Err(foreign_write(path));
         }
         let open =
             || File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW).open(path);
         let server =
             (format == "qcow2").then(|| Server::start(path, &opening.chain)).transpose()?;
-        let export = server.as_ref().map(|server| {
-            let socket = server.socket.clone();
-            Pool::new(CONNECTIONS, move || connect(&socket))
-        });
+        let pool = |connections, context| {
+            let socket = server.as_ref()?.socket.clone();
+            Some(Pool::new(connections, move || connect(&socket, context)))
+        };
+        let (export, map) = (pool(CONNECTIONS, None), pool(1, Some(Context::Zeros)));
         let writer = Writer::open(opening.bytes, Some((open()?, format)), export, None)?;
-        let writer = SeedWriter { writer, file: open()?, has_failed: false.into() };
+        let writer = SeedWriter { writer, map, file: open()?, has_failed: false.into() };
         disks.push(OpenSeed { opening, writer: Arc::new(writer), server, watch });
     }
     let writers = disks.iter().map(|disk| disk.writer.clone() as _).collect();
@@ -121,7 +123,7 @@ pub(super) fn open(
     let ticket = intake.ticket();
     PASSES
         .lock()
-        .insert(domain.uuid, Pass { domain: domain.clone(), intake, disks, _claim: claim });
+        .insert(domain.uuid, Pass { domain: domain.clone(), intake, disks, bases, _claim: claim });
     Ok(ticket)
 }
 
@@ -164,16 +166,21 @@ impl Pass {
     /// recording has each block in which that differs, so the earlier version still holds.
     fn close(self, version: Option<Version>) -> io::Result<()> {
         self.intake.close();
+        let has_changed_base = self.bases.has_seen_others(&[]) || self.bases.is_any_replaced();
         let mut outcome = Ok(());
         for OpenSeed { opening, writer, server, watch } in self.disks {
-            let Opening { seed, version: earlier, .. } = opening;
-            let own = [Some(std::process::id()), server.as_ref().map(|server| server.child.id())];
+            let Opening { seed, version: earlier, chain, .. } = opening;
+            let helper = server.as_ref().map(|server| server.child.id());
+            let own = Vec::from_iter(helper.into_iter().chain([std::process::id()]));
             let is_sound = writer.flush().is_ok() && !writer.has_failed.load(Relaxed);
             drop(writer);
             server.map_or(Ok(()), Server::finish)?;
             // First, since it shows any write that comes too late for the watch.
-            let seal = Seal::of(&seed.file, None)?;
-            let has_others = watch.has_seen_others(&own)? && !Sabotage::ChangedSeedTrusted.is_on();
+            let seal = Seal::of(&seed.file)?;
+            let has_others = may_have_writer(&seed.file)?
+                || watch.has_seen_others(&own)
+                || has_changed_base && !chain.is_empty();
+            let has_others = has_others && !Sabotage::ChangedSeedTrusted.is_on();
             if has_others {
                 outcome = Err(foreign_write(&seed.file));
             }
@@ -191,26 +198,13 @@ impl Pass {
     }
 }
 
-impl WriterWatch {
-    fn start(path: &Path) -> io::Result<Self> {
-        let storage = Storage::spawn()?;
-        let file = storage.find(path)?;
-        let unwatched =
-            |error| io::Error::other(format!("cannot watch a seed by fanotify: {error}"));
-        Ok(Self { watch: storage.watch_writers(file).map_err(unwatched)?, file, storage })
-    }
-
-    /// Call it once the pass's `own` processes have closed the file. Another writer still has it open, or has
-    /// closed it.
-    fn has_seen_others(&self, own: &[Option<u32>]) -> io::Result<bool> {
-        let is_open = self.storage.may_have_writer(self.file)?;
-        Ok(is_open
-            || self.storage.writers(self.watch)?.iter().any(|&pid| !own.contains(&Some(pid))))
-    }
+fn may_have_writer(seed: &Path) -> io::Result<bool> {
+    let storage = Storage::spawn()?;
+    storage.may_have_writer(storage.find(seed)?)
 }
 
 fn foreign_write(seed: &Path) -> io::Error {
-    io::Error::other(format!("someone else may have written to `{}`", seed.display()))
+    io::Error::other(format!("someone else may have written to `{}` or its base", seed.display()))
 }
 
 impl SeedWriter {
@@ -239,7 +233,16 @@ impl DiskWriter for SeedWriter {
     }
 
     fn zero(&self, range: Range<u64>) -> io::Result<()> {
-        self.watch(self.writer.zero(range))
+        // A comparison names all that is unused, and to mark that would fill the image's tables.
+        let zeros = self.map.as_ref().map(|map| {
+            map.lend(|client| client.extents(Context::Zeros, range.clone(), usize::MAX))
+        });
+        let mut at = range.start;
+        let mut zeros = zeros.transpose()?.into_iter().flatten().chain(Some(range.end..range.end));
+        self.watch(zeros.try_for_each(|zeros| {
+            let from = std::mem::replace(&mut at, zeros.end);
+            if from < zeros.start { self.writer.zero(from..zeros.start) } else { Ok(()) }
+        }))
     }
 
     fn flush(&self) -> io::Result<()> {
@@ -248,11 +251,13 @@ impl DiskWriter for SeedWriter {
 }
 
 impl Server {
-    /// It is given the whole `chain`, since it runs as root and a header could name any file.
+    /// It is given the whole `chain`, since it runs as root and a header could name any file. It locks no base,
+    /// which would bar a tenant's commit into a shared one. The pass watches them instead.
     fn start(image: &Path, chain: &[(PathBuf, String)]) -> io::Result<Self> {
         let node = |path: &Path, format: &str, backing: Value| {
-            let mut node =
-                json!({ "driver": format, "file": { "driver": "file", "filename": path } });
+            let locking = if path == image { "auto" } else { "off" };
+            let file = json!({ "driver": "file", "filename": path, "locking": locking });
+            let mut node = json!({ "driver": format, "file": file });
             if format == "qcow2" {
                 node["backing"] = backing;
             }
@@ -263,13 +268,13 @@ impl Server {
         DirBuilder::new().recursive(true).mode(0o700).create(SOCKETS)?;
         let socket = Path::new(SOCKETS).join(format!("{:016x}", rand::random::<u64>()));
         let mut command = Command::new("qemu-nbd");
-        command.args(["--discard=unmap", &format!("--shared={}", CONNECTIONS + 1), "--socket"]);
+        command.args(["--discard=unmap", &format!("--shared={}", CONNECTIONS + 2), "--socket"]);
         command.arg(&socket).arg(format!("json:{}", node(image, "qcow2", below)));
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn()?;
         let (mut this, deadline) =
             (Self { child, socket, first: None }, Instant::now() + SERVER_TIMEOUT);
         loop {
-            match connect(&this.socket) {
+            match connect(&this.socket, None) {
                 Err(_) if this.child.try_wait()?.is_some() => {
                     return Err(io::Error::other("`qemu-nbd` cannot open it; see the agent's log"));
                 }
@@ -303,9 +308,9 @@ impl Drop for Server {
     }
 }
 
-fn connect(socket: &Path) -> io::Result<Client> {
+fn connect(socket: &Path, context: Option<Context<'_>>) -> io::Result<Client> {
     let socket = UnixStream::connect(socket)?;
     socket.set_read_timeout(Some(REQUEST_TIMEOUT))?;
     socket.set_write_timeout(Some(REQUEST_TIMEOUT))?;
-    Client::open(socket, "", None)
+    Client::open(socket, "", context)
 }

@@ -1,32 +1,39 @@
-//! The bitmaps by which a source knows what other hosts' seeds lack.
+//! The bitmaps by which a source knows what the seeds of a copy ahead lack.
 //!
-//! A *recording* has a bitmap on each disk's top node, which is in QEMU's memory alone. libvirt passes such a
-//! bitmap over in a snapshot, a backup or a block job. It records every write and discard, but not what a shrink
-//! takes away. So a second bitmap, which records nothing, has only the disk's last bits set: a shrink clears them.
+//! A *recording* has a bitmap on each disk's top node, which is in QEMU's memory alone. That has every write and
+//! discard of the guest's. It lacks three things, each of which [ends the trust](rules::check_recording) in it:
 //!
-//! Each domain's recordings are listed on a tmpfs, so that they outlive an agent. A bitmap that is not listed is
-//! removed.
+//! - What passes it by while the block graph is another, as under a snapshot. libvirt counts each new node.
+//! - What a shrink takes away. A second bitmap, which records nothing, has only the disk's last bits set, and a
+//!   shrink clears them.
+//! - What other processes write to the disk's files. A [`WriterWatch`] sees those.
+//!
+//! A watch ends with its agent, so the recordings are in the agent's memory. A marker on a tmpfs tells the next
+//! agent which QEMUs may have bitmaps to remove.
 
-use std::fs;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::{fs, io};
 
 use decant_libvirt::disks::Disk;
 use decant_libvirt::{Connection, Domain, Uuid};
 use decant_sabotage::Sabotage;
 use decant_threads::KeyedLock;
 use decant_vmm::blocks::BLOCK_BYTES;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::now_ms;
 use super::register::Version;
-use super::rules::{self, Recorded, Shape};
+use super::rules::{self, Doubt, Recorded, Shape};
 use crate::durable::{self, PRIVATE, entries, unless_missing};
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::source::Holds;
 use crate::storage::seed::tap::chunk_bytes;
+use crate::storage::writer_watch::WriterWatch;
 use crate::{Libvirt, find_qemu, read_status};
 
 const DIRECTORY: &str = "/run/libvirt/decant-recordings";
@@ -38,29 +45,39 @@ const PREFIX: &str = "decant-kept-";
 const SCRATCH: &str = "decant-kept-scratch";
 const SCRATCH_CHUNK_BYTES: u64 = 64 << 10;
 
-/// For how long a guest's writes are recorded for its way back.
-const WAY_BACK: Duration = Duration::from_secs(7 * 24 * 3600);
+static RECORDINGS: Mutex<BTreeMap<Uuid, Vec<Recording>>> = Mutex::new(BTreeMap::new());
 
+/// Held over each change of a domain's recordings, marker or bitmaps.
 static CHANGING: KeyedLock<Uuid> = KeyedLock::new();
 
 type Monitor<'a> = (&'a mut Connection, &'a Domain);
 
 #[derive(Default, Serialize, Deserialize)]
-struct List {
+struct Marker {
     name: String,
-    /// The identity of the QEMU that has the bitmaps.
+    /// The identity of the QEMU that may have bitmaps.
     qemu: String,
-    recordings: Vec<Recording>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Recording {
     version: Version,
-    /// Whether it is for a copy ahead, and not for the way back.
-    is_ahead: bool,
     expires_ms: u64,
-    /// The disks as they were when it began. It counts for no other.
+    /// The identity of the QEMU that has the bitmaps.
+    qemu: String,
+    /// The disks as they were when it began.
     shapes: Vec<Shape>,
+    /// Without one, the recording keeps a seed close to its disk, and a move compares the two.
+    watch: Option<Arc<WriterWatch>>,
+}
+
+/// What a recording must vouch for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// Every difference between the seed and the disk.
+    Proof,
+    /// The guest's own writes, for a seed that will be compared in any case.
+    Hint,
 }
 
 pub(super) fn bitmap_name(version: Version) -> String {
@@ -71,142 +88,177 @@ fn end_name(version: Version) -> String {
     format!("{PREFIX}{version}-end")
 }
 
-/// What a disk's seed holds, by the version that its host has named for it.
+/// For a move: what a disk's seed holds, by the version that its host has named for it.
 pub(crate) fn holds(
-    (connection, domain): Monitor<'_>,
+    monitor: Monitor<'_>,
     disk: &Disk,
     version: Option<Version>,
 ) -> Result<Holds, SeedError> {
-    let stale_bytes = stale_bytes((connection, domain), &[(disk, version)])?[0];
-    let is_planted = stale_bytes.is_none() && Sabotage::LostBitmapTrusted.is_on();
-    let Some(version) = version.filter(|_| stale_bytes.is_some() || is_planted) else {
-        tracing::info!(vm = domain.name, disk.target, "a seed is compared by digests");
-        return Ok(Holds::Similar);
-    };
-    if is_planted {
-        let drives = connection.qmp(domain, "query-block", json!({}))?;
-        let shapes = Vec::from_iter(shape_in(&drives, disk).map(|(shape, _)| shape));
-        _ = add_bitmaps((connection, domain), version, &shapes);
-    }
-    Ok(Holds::Recorded(bitmap_name(version)))
+    holds_for(monitor, disk, version, Need::Proof)
 }
 
-/// What each disk's bitmap has recorded since that version. `None` if it cannot be trusted.
+pub(super) fn holds_for(
+    (connection, domain): Monitor<'_>,
+    disk: &Disk,
+    version: Option<Version>,
+    need: Need,
+) -> Result<Holds, SeedError> {
+    let doubt = match version {
+        None => Doubt::Uncompared,
+        Some(version) => match recorded_bytes((connection, domain), &[disk], version, need)? {
+            Ok(_) => return Ok(Holds::Recorded(bitmap_name(version))),
+            Err(_) if Sabotage::LostBitmapTrusted.is_on() => {
+                let shapes = shapes_of((connection, domain), std::slice::from_ref(disk))?;
+                for Shape { node, bytes, .. } in shapes {
+                    let (name, granularity) = (bitmap_name(version), chunk_bytes(bytes));
+                    let bitmap = json!({ "node": node, "name": name, "granularity": granularity });
+                    _ = connection.qmp(domain, "block-dirty-bitmap-add", bitmap);
+                }
+                return Ok(Holds::Recorded(bitmap_name(version)));
+            }
+            Err(doubt) => doubt,
+        },
+    };
+    tracing::info!(vm = domain.name, disk.target, why = %doubt, "a seed is compared by digests");
+    Ok(Holds::Similar)
+}
+
+/// What the `disks`' bitmaps have recorded since that version, or why they cannot be trusted.
+fn recorded_bytes(
+    (connection, domain): Monitor<'_>,
+    disks: &[&Disk],
+    version: Version,
+    need: Need,
+) -> Result<Result<u64, Doubt>, SeedError> {
+    let Some(recording) = read(domain.uuid).into_iter().find(|own| own.version == version) else {
+        return Ok(Err(Doubt::Unrecorded));
+    };
+    let qemu = find_qemu(domain)?.ok_or(SeedError::Ended)?;
+    let drives = connection.qmp(domain, "query-block", json!({}))?;
+    let (is_same_qemu, status) = (qemu.identity()? == recording.qemu, read_status(domain)?);
+    let own = [qemu.pid().cast_unsigned()];
+    let has_other_writer = match &recording.watch {
+        Some(watch) => Some(watch.has_seen_others(&own)),
+        None => (need == Need::Hint).then_some(false),
+    };
+    let stale = |disk: &&Disk| {
+        let then = recording.shapes.iter().find(|shape| shape.target == disk.target);
+        let now = shape_in((&drives, status.nodes_made), disk);
+        let (then, (shape, bitmaps)) = then.zip(now).ok_or(Doubt::Graph)?;
+        let find = |name: String| bitmaps.as_array()?.iter().find(|bitmap| bitmap["name"] == name);
+        let (bitmap, end) = (find(bitmap_name(version)), find(end_name(version)));
+        let now = Recorded {
+            has_its_end: end.is_some_and(|end| end["count"] == end_bytes(shape.bytes)),
+            is_recording: bitmap.is_some_and(|bitmap| bitmap["recording"] == true),
+            has_block_job: status.has_block_job,
+            shape,
+            is_same_qemu,
+            has_other_writer,
+        };
+        rules::check_recording(then, &now)?;
+        bitmap.and_then(|bitmap| bitmap["count"].as_u64()).ok_or(Doubt::Unrecorded)
+    };
+    Ok(disks.iter().map(stale).sum())
+}
+
+/// Begins a recording, whose seeding is to make the bitmaps. The only others that stay are those of the `earlier`
+/// versions. It says what the new one can vouch for, and so what an earlier one must, to be built on.
+pub(super) fn begin(
+    (connection, domain): Monitor<'_>,
+    (version, earlier): (Version, &[Version]),
+    (disks, is_seed_watched): (&[Disk], bool),
+    expires_ms: u64,
+) -> Result<Need, SeedError> {
+    let (qemu, shapes) =
+        (qemu_of(domain).ok_or(SeedError::Ended)?, shapes_of((connection, domain), disks)?);
+    let can_prove = is_seed_watched && shapes.iter().all(|shape| shape.nodes_made.is_some());
+    let watch = watch(connection, disks).unwrap_or_else(|error| {
+        tracing::warn!(vm = domain.name, %error, "its move will compare its seeds");
+        None
+    });
+    let watch = watch.filter(|_| can_prove).map(Arc::new);
+    let need = if watch.is_some() { Need::Proof } else { Need::Hint };
+    let recording = Recording { version, expires_ms, qemu: qemu.clone(), shapes, watch };
+    {
+        let _changing = CHANGING.lock(domain.uuid);
+        let marker = serde_json::to_vec(&Marker { name: domain.name.clone(), qemu });
+        durable::replace(&path_of(domain.uuid), &marker.expect("it is plain data"), PRIVATE)?;
+        retain(domain.uuid, |own| earlier.contains(&own.version));
+        RECORDINGS.lock().entry(domain.uuid).or_default().push(recording.clone());
+    }
+    prune((connection, domain))?;
+    mark_ends((connection, domain), &recording).map(|()| need)
+}
+
+/// [`begin`], for a destination that watches its seeds' bases.
+pub(super) fn begin_ahead(
+    monitor: Monitor<'_>,
+    versions: (Version, &[Version]),
+    disks: &[Disk],
+    expires_ms: u64,
+) -> Result<(), SeedError> {
+    begin(monitor, versions, (disks, true), expires_ms).map(drop)
+}
+
+/// [`recorded_bytes`] of each seed.
 pub(super) fn stale_bytes(
     (connection, domain): Monitor<'_>,
     seeds: &[(&Disk, Option<Version>)],
 ) -> Result<Vec<Option<u64>>, SeedError> {
-    let list = read(domain.uuid);
-    if list.recordings.is_empty() || seeds.iter().all(|(_, version)| version.is_none()) {
-        return Ok(vec![None; seeds.len()]);
-    }
-    let drives = connection.qmp(domain, "query-block", json!({}))?;
-    let (is_same_qemu, has_block_job) =
-        (qemu_of(domain) == Some(list.qemu), read_status(domain)?.has_block_job);
     let stale = |&(disk, version): &(&Disk, Option<Version>)| {
-        let recording = list.recordings.iter().find(|own| Some(own.version) == version)?;
-        let then = recording.shapes.iter().find(|shape| shape.target == disk.target)?;
-        let (shape, bitmaps) = shape_in(&drives, disk)?;
-        let find = |name: String| bitmaps.as_array()?.iter().find(|bitmap| bitmap["name"] == name);
-        let (bitmap, end) = (find(bitmap_name(version?))?, find(end_name(version?)));
-        let has_its_end = end.is_some_and(|end| end["count"] == end_bytes(shape.bytes));
-        let is_recording = bitmap["recording"] == true;
-        let now = Recorded { shape, is_same_qemu, has_block_job, is_recording, has_its_end };
-        bitmap["count"].as_u64().filter(|_| rules::is_trusted(then, &now))
+        let stale = version
+            .map(|version| recorded_bytes((connection, domain), &[disk], version, Need::Hint));
+        Ok(stale.transpose()?.and_then(Result::ok))
     };
-    Ok(seeds.iter().map(stale).collect())
+    seeds.iter().map(stale).collect()
 }
 
-/// Lists a recording for a copy ahead, whose seeding is to make the bitmaps. The only other that stays for a
-/// copy ahead is that of an `earlier` version.
-pub(super) fn begin_ahead(
-    (connection, domain): Monitor<'_>,
-    (version, earlier): (Version, &[Version]),
-    disks: &[Disk],
-    expires_ms: u64,
-) -> Result<(), SeedError> {
-    let drives = connection.qmp(domain, "query-block", json!({}))?;
-    let shapes = disks.iter().filter_map(|disk| Some(shape_in(&drives, disk)?.0)).collect();
-    update(domain, |all| {
-        all.retain(|own| !own.is_ahead || earlier.contains(&own.version));
-        all.push(Recording { version, is_ahead: true, expires_ms, shapes });
-    })?;
-    prune((connection, domain))?;
-    mark_ends((connection, domain), version)
+/// [`expire`], by the domain.
+pub(super) fn expire_ahead(domain: &Domain, expires_ms: u64) -> Option<()> {
+    expire(domain.uuid, expires_ms);
+    None
+}
+
+/// `None` if not every writer of the disks would be seen.
+fn watch(connection: &mut Connection, disks: &[Disk]) -> io::Result<Option<WriterWatch>> {
+    let (mut images, mut bases) = (Vec::new(), Vec::new());
+    for disk in disks {
+        for source in disk.sources() {
+            let Some(path) = connection.path_of(source).map_err(io::Error::other)? else {
+                return Ok(None);
+            };
+            if disk.writes_to(source) { &mut images } else { &mut bases }.push(path);
+        }
+    }
+    let watch = WriterWatch::start(&images, &bases)?;
+    Ok((!watch.has_blind_spot()?).then_some(watch))
 }
 
 /// Removes the recordings of the `earlier` versions, since their seeds have a later one.
 pub(super) fn supersede(monitor: Monitor<'_>, earlier: &[Version]) -> Result<(), SeedError> {
-    update(monitor.1, |all| all.retain(|own| !earlier.contains(&own.version)))?;
+    retain(monitor.1.uuid, |own| !earlier.contains(&own.version));
     prune(monitor)
 }
 
-/// Sets when the recordings for a copy ahead are removed.
-pub(super) fn expire_ahead(domain: &Domain, expires_ms: u64) -> Result<(), SeedError> {
-    if !path_of(domain.uuid).exists() {
-        return Ok(());
-    }
-    let ahead = |all: &mut Vec<Recording>| {
-        all.iter_mut().filter(|own| own.is_ahead).for_each(|own| own.expires_ms = expires_ms);
-    };
-    update(domain, ahead)
+/// Sets when a domain's recordings are removed.
+pub(super) fn expire(uuid: Uuid, expires_ms: u64) {
+    let mut all = RECORDINGS.lock();
+    all.get_mut(&uuid).into_iter().flatten().for_each(|own| own.expires_ms = expires_ms);
 }
 
-/// Has the recordings for a copy ahead of the domain of that name removed soon.
+/// Has the recordings of the domain of that name removed soon.
 pub fn drop_recordings(name: &str) {
-    listed()
-        .filter(|(domain, _)| domain.name == name)
-        .for_each(|(own, _)| _ = expire_ahead(&own, 0));
+    marked().filter(|(domain, _)| domain.name == name).for_each(|(own, _)| expire(own.uuid, 0));
 }
 
-/// Records the writes to the disks at those `paths` of a guest that has yet to run here. It counts only once
-/// [its ends are marked](mark_ends).
-pub(super) fn begin_at_arrival(
-    (connection, domain): Monitor<'_>,
-    version: Version,
-    paths: &[&Path],
-) -> Result<(), SeedError> {
-    if read(domain.uuid).recordings.iter().any(|own| own.version == version) {
-        return Ok(());
-    }
-    let mut disks = connection.disks(domain, false)?;
-    disks.retain(|disk| {
-        let path = disk.image.as_ref().and_then(|image| connection.path_of(image).ok()?);
-        path.is_some_and(|path| paths.contains(&&*path))
-    });
-    let drives = connection.qmp(domain, "query-block", json!({}))?;
-    let shapes = Vec::from_iter(disks.iter().filter_map(|disk| Some(shape_in(&drives, disk)?.0)));
-    let expires_ms = now_ms() + WAY_BACK.as_millis() as u64;
-    let recording = Recording { version, is_ahead: false, expires_ms, shapes: Vec::new() };
-    update(domain, |all| *all = vec![recording.clone()])?;
-    add_bitmaps((connection, domain), version, &shapes)?;
-
-    // From Finish on, anyone can resume the guest. Once it is paused again, all its writes are counted.
-    let is_paused = matches!(connection.state(domain)?, decant_libvirt::State::Paused(_));
-    let counts = connection.qmp(domain, "query-blockstats", json!({}))?;
-    let is_unwritten = |drive: &Value| {
-        let kinds = ["wr", "unmap", "failed_wr", "failed_unmap"];
-        !disks.iter().any(|disk| is_drive_of(drive, &disk.alias))
-            || kinds.iter().all(|kind| drive["stats"][format!("{kind}_operations")] == 0)
-    };
-    let is_in_time = is_paused && counts.as_array().is_some_and(|all| all.iter().all(is_unwritten));
-    match is_in_time || Sabotage::WayBackBitmapLate.is_on() {
-        true => update(domain, |all| *all = vec![Recording { shapes, ..recording }]),
-        false => update(domain, |all| all.iter_mut().for_each(|own| own.expires_ms = 0)),
-    }
-}
-
-/// Gives each disk of a recording the bitmap that shows a shrink, unless it has that.
-pub(super) fn mark_ends(
-    (connection, domain): Monitor<'_>,
-    version: Version,
-) -> Result<(), SeedError> {
+/// Gives each disk of a recording the bitmap that shows a shrink.
+fn mark_ends((connection, domain): Monitor<'_>, recording: &Recording) -> Result<(), SeedError> {
     let _changing = CHANGING.lock(domain.uuid);
-    let recording = read(domain.uuid).recordings.into_iter().find(|own| own.version == version);
     let mut qmp = |command, arguments| connection.qmp(domain, command, arguments).map(drop);
-    for Shape { node, bytes, .. } in recording.into_iter().flat_map(|own| own.shapes) {
+    for Shape { node, bytes, .. } in &recording.shapes {
         qmp("blockdev-add", json!({ "driver": "null-co", "node-name": SCRATCH, "size": bytes }))?;
-        let (scratch, end) = (json!({ "node": SCRATCH, "name": "end" }), end_name(version));
+        let (scratch, end) =
+            (json!({ "node": SCRATCH, "name": "end" }), end_name(recording.version));
         let mut add_scratch = scratch.clone();
         add_scratch["granularity"] = SCRATCH_CHUNK_BYTES.into();
         let write = format!("qemu-io {SCRATCH} \"write -q {} 1\"", bytes.saturating_sub(1));
@@ -227,22 +279,18 @@ fn end_bytes(disk_bytes: u64) -> u64 {
     (disk_bytes.saturating_sub(1) % SCRATCH_CHUNK_BYTES + 1).next_multiple_of(BLOCK_BYTES)
 }
 
-/// A transaction would drain every disk.
-fn add_bitmaps(
-    (connection, domain): Monitor<'_>,
-    version: Version,
-    shapes: &[Shape],
-) -> Result<(), SeedError> {
-    for Shape { node, bytes, .. } in shapes {
-        let (name, granularity) = (bitmap_name(version), chunk_bytes(*bytes));
-        let bitmap = json!({ "node": node, "name": name, "granularity": granularity });
-        connection.qmp(domain, "block-dirty-bitmap-add", bitmap)?;
-    }
-    Ok(())
+fn shapes_of((connection, domain): Monitor<'_>, disks: &[Disk]) -> Result<Vec<Shape>, SeedError> {
+    // First, so that it counts no node that came after what is seen next.
+    let nodes_made = read_status(domain)?.nodes_made;
+    let drives = connection.qmp(domain, "query-block", json!({}))?;
+    Ok(disks.iter().filter_map(|disk| Some(shape_in((&drives, nodes_made), disk)?.0)).collect())
 }
 
 /// A disk in the reply to `query-block`, and its node's bitmaps. A slice's seed may begin elsewhere in its file.
-fn shape_in<'a>(drives: &'a Value, disk: &Disk) -> Option<(Shape, &'a Value)> {
+fn shape_in<'a>(
+    (drives, nodes_made): (&'a Value, Option<u64>),
+    disk: &Disk,
+) -> Option<(Shape, &'a Value)> {
     let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, &disk.alias));
     let node = &drive.filter(|_| disk.offset == 0)?["inserted"];
     let shape = Shape {
@@ -250,6 +298,7 @@ fn shape_in<'a>(drives: &'a Value, disk: &Disk) -> Option<(Shape, &'a Value)> {
         node: node["node-name"].as_str()?.into(),
         bytes: node["image"]["virtual-size"].as_u64()?,
         images: disk.numbered.iter().map(|(number, _)| *number).collect(),
+        nodes_made,
     };
     Some((shape, &node["dirty-bitmaps"]))
 }
@@ -259,34 +308,36 @@ pub(crate) fn remove_all(libvirt: &Libvirt, domain: &Domain) -> Result<(), SeedE
     if !path_of(domain.uuid).exists() {
         return Ok(());
     }
-    update(domain, Vec::clear)?;
+    retain(domain.uuid, |_| false);
     prune((&mut libvirt.connect()?, domain))
 }
 
-/// Removes the recordings that have expired. It asks libvirt only then, and not beside a move or a backup.
+/// Removes the recordings that have expired, and an earlier agent's bitmaps. It asks libvirt only then, and not
+/// beside a move or a backup.
 pub(crate) fn tidy(libvirt: &Libvirt) -> Result<(), SeedError> {
-    for (domain, List { qemu, recordings, .. }) in listed() {
-        let has_expired = |own: &Recording| own.expires_ms <= now_ms();
+    for (domain, qemu) in marked() {
+        let (recordings, has_expired) =
+            (read(domain.uuid), |own: &Recording| own.expires_ms <= now_ms());
         if qemu_of(&domain) != Some(qemu) {
             let _changing = CHANGING.lock(domain.uuid);
-            if qemu_of(&domain) != Some(read(domain.uuid).qemu) {
+            if qemu_of(&domain) != Some(read_marker(domain.uuid).qemu) {
+                retain(domain.uuid, |_| false);
                 unless_missing(fs::remove_file(path_of(domain.uuid)))?;
             }
         } else if (recordings.is_empty() || recordings.iter().any(has_expired))
             && read_status(&domain).is_ok_and(|status| status.job.is_none())
         {
-            update(&domain, |all| all.retain(|own| !has_expired(own)))?;
+            retain(domain.uuid, |own| !has_expired(own));
             prune((&mut libvirt.connect()?, &domain))?;
         }
     }
     Ok(())
 }
 
-/// Removes from QEMU what is not listed, and then a list that is empty.
+/// Removes from QEMU what belongs to no recording, and then a marker that is not needed.
 fn prune((connection, domain): Monitor<'_>) -> Result<(), SeedError> {
     let _changing = CHANGING.lock(domain.uuid);
-    let names = read(domain.uuid).recordings.into_iter().map(|own| bitmap_name(own.version));
-    let names = Vec::from_iter(names);
+    let names = Vec::from_iter(read(domain.uuid).iter().map(|own| bitmap_name(own.version)));
     let nodes = connection.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
     for node in nodes.as_array().into_iter().flatten() {
         let (node, bitmaps) = (&node["node-name"], node["dirty-bitmaps"].as_array());
@@ -306,26 +357,28 @@ fn prune((connection, domain): Monitor<'_>) -> Result<(), SeedError> {
     }
 }
 
-/// An earlier QEMU's recordings are dropped first.
-fn update(domain: &Domain, change: impl FnOnce(&mut Vec<Recording>)) -> Result<(), SeedError> {
-    let _changing = CHANGING.lock(domain.uuid);
-    let (qemu, list) = (qemu_of(domain).ok_or(SeedError::Ended)?, read(domain.uuid));
-    let mut recordings = if list.qemu == qemu { list.recordings } else { Vec::new() };
-    change(&mut recordings);
-    let list = List { name: domain.name.clone(), qemu, recordings };
-    let json = serde_json::to_vec(&list).expect("it is plain data");
-    Ok(durable::replace(&path_of(domain.uuid), &json, PRIVATE)?)
+fn read(uuid: Uuid) -> Vec<Recording> {
+    RECORDINGS.lock().get(&uuid).cloned().unwrap_or_default()
 }
 
-fn listed() -> impl Iterator<Item = (Domain, List)> {
+fn retain(uuid: Uuid, keeps: impl Fn(&Recording) -> bool) {
+    // A watch is dropped after the lock, since that waits for its helper.
+    let _before = read(uuid);
+    let mut all = RECORDINGS.lock();
+    all.entry(uuid).or_default().retain(keeps);
+    all.retain(|_, recordings| !recordings.is_empty());
+}
+
+/// The domains that have a marker, each with the QEMU that it names.
+fn marked() -> impl Iterator<Item = (Domain, String)> {
     let uuids = entries(DIRECTORY).filter_map(|path| path.file_name()?.to_str()?.parse().ok());
     uuids.map(|uuid| {
-        let list = read(uuid);
-        (Domain { name: list.name.clone(), uuid }, list)
+        let Marker { name, qemu } = read_marker(uuid);
+        (Domain { name, uuid }, qemu)
     })
 }
 
-fn read(uuid: Uuid) -> List {
+fn read_marker(uuid: Uuid) -> Marker {
     serde_json::from_slice(&fs::read(path_of(uuid)).unwrap_or_default()).unwrap_or_default()
 }
 

@@ -19,7 +19,7 @@ const DIRECTORY: &str = "/var/lib/libvirt/decant/seeds";
 
 static WRITING: KeyedLock<Uuid> = KeyedLock::new();
 
-/// Names the contents that a disk had at one time: by the move that took the guest away then, or at random.
+/// Names, at random, the contents that a disk had at one time.
 pub(crate) type Version = MigrationId;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,18 +53,18 @@ pub(super) struct Left {
 pub(super) struct Seed {
     /// The disk's path.
     pub path: PathBuf,
-    /// Where the seed is. Only a device is at the disk's own path.
+    /// Where the seed is.
     pub file: PathBuf,
     /// See [`decant_vmm::disks::place_id`].
     pub place: String,
     pub format: String,
     pub origin: SeedOrigin,
-    /// The move that has left it behind, for as long as it is a whole disk.
+    /// Set by 0.4.0 for a guest's old disk. Such an entry is only taken back, if it is lent, and forgotten.
     pub left_by: Option<MigrationId>,
     pub state: State,
     /// The space that it is to take, until a copy ahead has first come through.
     pub booked_bytes: u64,
-    /// `None` for what is never removed, and while a move writes it.
+    /// `None` while a move writes it.
     pub expires_ms: Option<u64>,
 }
 
@@ -74,9 +74,19 @@ pub(super) enum State {
     /// It is being written, or nobody saw that end.
     Open,
     /// While the `seal` holds, it has the disk's contents of that `version`, or later ones.
-    Sealed { seal: Seal, version: Option<Version> },
+    Sealed {
+        seal: Seal,
+        /// The key `version` is 0.4.0's, whose seeds were never compared.
+        #[serde(rename = "compared")]
+        version: Option<Version>,
+    },
     /// It may have the disk's `real` name, which Prepare needs.
-    Lent { real: PathBuf, write_stamp: String, version: Option<Version> },
+    Lent {
+        real: PathBuf,
+        write_stamp: String,
+        #[serde(rename = "compared")]
+        version: Option<Version>,
+    },
 }
 
 /// Where one of a running domain's disks came from.
@@ -100,13 +110,10 @@ pub(crate) struct Tenure {
 }
 
 impl Seed {
-    pub fn is_device(&self) -> bool {
-        self.file == self.path
-    }
-
-    /// Whether it is decant's own, and holds nothing that anyone could want.
+    /// Whether it is decant's own, and holds nothing that anyone could want. 0.4.0 has listed devices and old
+    /// disks too.
     pub fn is_partial_copy(&self) -> bool {
-        !self.is_device() && self.left_by.is_none()
+        self.file != self.path && self.left_by.is_none()
     }
 }
 
@@ -153,4 +160,30 @@ pub(crate) fn has_seed_at(uuid: Uuid, file: &Path) -> bool {
 
 fn path_of(uuid: Uuid) -> PathBuf {
     Path::new(DIRECTORY).join(uuid.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_register_of_0_4_0_opens_whole_and_proves_no_seed() {
+        let seed = |file: &str, left_by: &str, seal: &str| {
+            format!(
+                r#"{{"path": "/disk", "file": "{file}", "place": "1", "format": "raw", "origin": "left-behind",
+                "left_by": {left_by}, "state": {{"sealed": {{"seal": {seal}, "version": {MOVE}}}}},
+                "booked_bytes": 0, "expires_ms": null}}"#
+            )
+        };
+        const MOVE: &str = r#""0000000000000007""#;
+        let file = r#"{"file": {"bytes": 1, "changed": [2, 3]}}"#;
+        let device =
+            r#"{"device": {"count": {"since": "a", "sectors": 1}, "bytes": 1, "sample": "b"}}"#;
+        let seeds =
+            [seed("/old", MOVE, file), seed("/disk", "null", device), seed("/part", "null", file)];
+        let json = format!(r#"{{"name": "web", "seeds": [{}]}}"#, seeds.join(","));
+        let Register { seeds, .. } = serde_json::from_str(&json).unwrap();
+        assert_eq!(Vec::from_iter(seeds.iter().map(Seed::is_partial_copy)), [false, false, true]);
+        assert!(seeds.iter().all(|seed| matches!(seed.state, State::Sealed { version: None, .. })));
+    }
 }

@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use decant_api::MigrationId;
 use decant_api::seeds::SeedOrigin;
 use decant_sabotage::Sabotage;
-use serde::{Deserialize, Serialize};
 
 use super::register::{Seed, State, Version};
 use super::seal::Seal;
@@ -20,31 +18,26 @@ const TRIVIAL_BYTES: u64 = 4 << 20;
 /// Between two passes the source rests for as long as the last one took, within these bounds.
 const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
 
-/// What has become of a sealed file or device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Condition {
-    Same,
-    /// A device that nobody was seen to write to, but whose count has started again.
-    Alike,
-    Changed,
-}
-
-/// How a move or a copy ahead may use a seed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Use {
-    /// It may hold data that somebody wants.
-    Forbidden,
-    /// It may be overwritten, and only digests tell what it lacks.
-    Compare,
-    /// The same, unless the source has recorded every write since this version.
-    Since(Version),
+/// Why a seed must be compared with its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Doubt {
+    #[error("no comparison vouches for the seed")]
+    Uncompared,
+    #[error("its guest's writes have not been recorded throughout")]
+    Unrecorded,
+    #[error("it has had a snapshot, a backup, a block job, a resize or a change of its disks")]
+    Graph,
+    #[error("another process has had one of its disks' files open for writing")]
+    OtherWriter,
+    #[error("not every writer of its disks or their seeds can be watched")]
+    Unwatched,
 }
 
 /// What the host shows of a seed that nothing is using.
 #[derive(Clone, Debug)]
 pub(super) struct Seen {
-    /// `None` unless it is where its register says.
-    pub seal: Option<Seal>,
+    /// Whether it is where its register says.
+    pub is_there: bool,
     pub stored_bytes: u64,
     /// Whether its file system has less free than its margin.
     pub is_space_short: bool,
@@ -68,12 +61,12 @@ pub(super) enum Chore {
     TakeBack,
     /// Keep what a failed move has left, until then.
     KeepUntil(u64),
-    /// A partial copy is removed. Anything else stays as it is, and is no seed any more.
+    /// A partial copy is removed. What else 0.4.0 has listed stays as it is.
     Forget,
 }
 
 /// A disk in a source's QEMU. A bitmap tells all that has changed in it only while it keeps its shape.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(super) struct Shape {
     pub target: String,
     /// The node through which the guest reaches it.
@@ -81,6 +74,8 @@ pub(super) struct Shape {
     pub bytes: u64,
     /// libvirt's numbers for its images. A snapshot, or a block job that ends, changes them.
     pub images: Vec<u32>,
+    /// See [`decant_libvirt::Status::nodes_made`]. A snapshot that has been committed shows only here.
+    pub nodes_made: Option<u64>,
 }
 
 /// What a source's QEMU shows of a disk whose writes were being recorded.
@@ -93,62 +88,44 @@ pub(super) struct Recorded {
     pub is_recording: bool,
     /// Whether the disk has never been smaller. No bitmap records what a shrink takes away.
     pub has_its_end: bool,
+    /// Whether anyone but QEMU may have written to its files. `None` if nothing has watched for that.
+    pub has_other_writer: Option<bool>,
 }
 
-pub(super) fn compare(then: &Seal, now: &Seal) -> Condition {
-    match (then, now) {
-        (Seal::Device { count: before, sample, .. }, Seal::Device { count, sample: same, .. })
-            if before.since != count.since && count.sectors == 0 && sample == same =>
-        {
-            Condition::Alike
+/// The version that a seed provably has, if its seal is `now` that.
+pub(super) fn version_of(seed: &Seed, now: &Seal) -> Option<Version> {
+    match &seed.state {
+        State::Sealed { seal, version } if seal == now || Sabotage::ChangedSeedTrusted.is_on() => {
+            *version
         }
-        _ if then == now => Condition::Same,
-        _ => Condition::Changed,
+        _ => None,
     }
 }
 
-/// `now` is the seed's present seal, and `moves` are those that have brought the source's disk where it is.
-pub(super) fn allow(seed: &Seed, now: &Seal, moves: &[MigrationId]) -> Use {
-    let (condition, version) = match &seed.state {
-        State::Sealed { seal, version } => (compare(seal, now), *version),
-        State::Open => (Condition::Changed, None),
-        State::Lent { .. } => return Use::Forbidden,
-    };
-    // After a move that lost its VM, or for a guest that was restored from a backup, it may be the newest copy.
-    let is_outgrown = seed.left_by.is_none_or(|id| moves.contains(&id))
-        || Sabotage::UnrelatedOldDiskReused.is_on();
-    let is_untouched = condition != Condition::Changed || Sabotage::ChangedOldDiskReused.is_on();
-    if !(seed.is_partial_copy() || is_outgrown && is_untouched) {
-        return Use::Forbidden;
+/// Fails unless a disk's bitmap has every change since the disk had the shape `then`.
+pub(super) fn check_recording(then: &Shape, now: &Recorded) -> Result<(), Doubt> {
+    let has_its_end = now.has_its_end || Sabotage::ShrunkDiskTrusted.is_on();
+    if !(now.is_same_qemu && now.is_recording) {
+        Err(Doubt::Unrecorded)
+    } else if now.shape != *then || now.has_block_job || !has_its_end {
+        Err(Doubt::Graph)
+    } else {
+        match now.has_other_writer {
+            Some(false) => Ok(()),
+            Some(true) => Err(Doubt::OtherWriter),
+            None => Err(Doubt::Unwatched),
+        }
     }
-    let holds = condition == Condition::Same || Sabotage::ChangedSeedTrusted.is_on();
-    version.filter(|_| holds).map_or(Use::Compare, Use::Since)
-}
-
-/// Whether a disk's bitmap has every write since the disk had the shape `then`.
-pub(super) fn is_trusted(then: &Shape, now: &Recorded) -> bool {
-    now.is_same_qemu
-        && now.shape == *then
-        && !now.has_block_job
-        && now.is_recording
-        && (now.has_its_end || Sabotage::ShrunkDiskTrusted.is_on())
 }
 
 pub(super) fn chore(seed: &Seed, seen: &Seen, limits: Limits) -> Chore {
-    let now = match (&seed.state, &seen.seal) {
-        (State::Lent { .. }, _) if Sabotage::LentSeedForgotten.is_on() => return Chore::Forget,
-        (State::Lent { .. }, _) => return Chore::TakeBack,
-        // A logical volume may be inactive for any time.
-        (State::Sealed { .. }, None) if seed.is_device() => return Chore::None,
-        (_, None) if seen.has_just_started && !seed.is_device() => return Chore::None,
-        (_, None) => return Chore::Forget,
-        (_, Some(now)) => now,
-    };
-    if !seed.is_partial_copy() {
-        // A device's count may start again, so a write must be remembered as soon as it is seen.
-        let holds = matches!(&seed.state, State::Sealed { seal, .. } if compare(seal, now) != Condition::Changed);
-        let holds = holds || Sabotage::ChangedOldDiskReused.is_on();
-        return if holds { Chore::None } else { Chore::Forget };
+    match &seed.state {
+        State::Lent { .. } if Sabotage::LentSeedForgotten.is_on() => return Chore::Forget,
+        State::Lent { .. } => return Chore::TakeBack,
+        _ if !seed.is_partial_copy() => return Chore::Forget,
+        _ if seen.is_there => {}
+        _ if seen.has_just_started => return Chore::None,
+        _ => return Chore::Forget,
     }
     let is_worth_it = seen.stored_bytes >= limits.min_bytes && limits.keep_ms > 0;
     match seed.expires_ms {
@@ -176,8 +153,9 @@ pub(super) fn is_due(
 
 #[cfg(test)]
 mod tests {
+    use decant_api::MigrationId;
+
     use super::*;
-    use crate::storage::kept::seal::Count;
 
     const MOVE: MigrationId = MigrationId(7);
     const LIMITS: Limits = Limits { min_bytes: 100, keep_ms: 50 };
@@ -186,18 +164,10 @@ mod tests {
         Seal::File { bytes: 1, changed: (changed, 0) }
     }
 
-    fn device(since: &str, sectors: u64, sample: &str) -> Seal {
-        Seal::Device {
-            count: Count { since: since.into(), sectors },
-            bytes: 1,
-            sample: sample.into(),
-        }
-    }
-
     fn seed(seal: Seal, left_by: Option<MigrationId>) -> Seed {
         Seed {
             path: "disk".into(),
-            file: if matches!(seal, Seal::Device { .. }) { "disk" } else { "other" }.into(),
+            file: "other".into(),
             place: String::new(),
             format: "raw".into(),
             origin: SeedOrigin::FailedMove,
@@ -208,51 +178,39 @@ mod tests {
         }
     }
 
-    fn seen(seal: Option<Seal>) -> Seen {
-        Seen { seal, stored_bytes: 100, is_space_short: false, has_just_started: false, now_ms: 10 }
-    }
-
-    #[test]
-    fn an_old_disk_is_overwritten_only_if_it_is_unchanged_and_its_guest_has_outgrown_it() {
-        let old = seed(file(1), Some(MOVE));
-        assert_eq!(allow(&old, &file(1), &[MigrationId(9), MOVE]), Use::Since(MOVE));
-        assert_eq!(allow(&old, &file(2), &[MOVE]), Use::Forbidden);
-        assert_eq!(allow(&old, &file(1), &[MigrationId(9)]), Use::Forbidden);
+    fn seen(is_there: bool) -> Seen {
+        Seen {
+            is_there,
+            stored_bytes: 100,
+            is_space_short: false,
+            has_just_started: false,
+            now_ms: 10,
+        }
     }
 
     #[test]
     fn a_partial_copy_whose_seal_is_broken_is_compared() {
         let partial = seed(file(1), None);
-        assert_eq!(allow(&partial, &file(1), &[]), Use::Since(MOVE));
-        assert_eq!(allow(&partial, &file(2), &[]), Use::Compare);
-        assert_eq!(allow(&Seed { state: State::Open, ..partial }, &file(1), &[]), Use::Compare);
-    }
-
-    #[test]
-    fn after_a_reboot_a_device_needs_no_write_and_its_sample_and_is_then_compared() {
-        for volume in [None, Some(MOVE)].map(|left_by| seed(device("1", 8, "a"), left_by)) {
-            let allow = |now| allow(&volume, &now, &[MOVE]);
-            assert_eq!(allow(device("1", 8, "a")), Use::Since(MOVE));
-            assert_eq!(allow(device("2", 0, "a")), Use::Compare);
-            for changed in [("1", 9, "a"), ("1", 8, "b"), ("2", 8, "a"), ("2", 0, "b")] {
-                assert_eq!(allow(device(changed.0, changed.1, changed.2)), Use::Forbidden);
-            }
-        }
-        let unsealed = Seed { state: State::Open, ..seed(device("1", 8, "a"), None) };
-        assert_eq!(allow(&unsealed, &device("1", 8, "a"), &[]), Use::Forbidden);
+        assert_eq!(version_of(&partial, &file(1)), Some(MOVE));
+        assert_eq!(version_of(&partial, &file(2)), None);
+        assert_eq!(version_of(&Seed { state: State::Open, ..partial }, &file(1)), None);
     }
 
     #[test]
     fn a_bitmap_counts_only_if_nothing_about_its_disk_has_changed() {
-        let then = Shape { target: "vda".into(), node: "one".into(), bytes: 1, images: vec![1] };
-        let changes: [fn(&mut Recorded); 7] = [
+        let (target, node) = ("vda".into(), "one".into());
+        let then = Shape { target, node, bytes: 1, images: vec![1], nodes_made: Some(1) };
+        let changes: [fn(&mut Recorded); 10] = [
             |now| now.is_same_qemu = false,
             |now| now.has_block_job = true,
             |now| now.is_recording = false,
             |now| now.has_its_end = false,
+            |now| now.has_other_writer = Some(true),
+            |now| now.has_other_writer = None,
             |now| now.shape.node = "two".into(),
             |now| now.shape.bytes = 2,
             |now| now.shape.images.push(2),
+            |now| now.shape.nodes_made = Some(2),
         ];
         let same = Recorded {
             shape: then.clone(),
@@ -260,18 +218,19 @@ mod tests {
             has_block_job: false,
             is_recording: true,
             has_its_end: true,
+            has_other_writer: Some(false),
         };
-        assert!(is_trusted(&then, &same));
+        assert_eq!(check_recording(&then, &same), Ok(()));
         for change in changes {
             let mut now = same.clone();
             change(&mut now);
-            assert!(!is_trusted(&then, &now), "{now:?}");
+            assert!(check_recording(&then, &now).is_err(), "{now:?}");
         }
     }
 
     #[test]
     fn a_partial_copy_goes_if_it_is_small_has_expired_or_takes_space_that_is_short() {
-        let (left, there) = (seed(file(1), None), seen(Some(file(1))));
+        let (left, there) = (seed(file(1), None), seen(true));
         assert_eq!(chore(&left, &there, LIMITS), Chore::KeepUntil(60));
         assert_eq!(chore(&left, &there, Limits { min_bytes: 101, ..LIMITS }), Chore::Forget);
         assert_eq!(chore(&left, &there, Limits { keep_ms: 0, ..LIMITS }), Chore::Forget);
@@ -279,28 +238,27 @@ mod tests {
         assert_eq!(chore(&kept, &there, LIMITS), Chore::None);
         assert_eq!(chore(&kept, &Seen { now_ms: 60, ..there.clone() }, LIMITS), Chore::Forget);
         assert_eq!(chore(&kept, &Seen { is_space_short: true, ..there }, LIMITS), Chore::Forget);
-        assert_eq!(chore(&kept, &seen(None), LIMITS), Chore::Forget);
+        assert_eq!(chore(&kept, &seen(false), LIMITS), Chore::Forget);
         assert_eq!(
-            chore(&kept, &Seen { has_just_started: true, ..seen(None) }, LIMITS),
+            chore(&kept, &Seen { has_just_started: true, ..seen(false) }, LIMITS),
             Chore::None
         );
     }
 
     #[test]
-    fn an_old_disk_stays_a_seed_until_someone_changes_it() {
-        let volume = seed(device("1", 8, "a"), Some(MOVE));
-        let short = |seal| Seen { is_space_short: true, now_ms: u64::MAX, ..seen(seal) };
-        assert_eq!(chore(&volume, &short(Some(device("1", 8, "a"))), LIMITS), Chore::None);
-        assert_eq!(chore(&volume, &short(None), LIMITS), Chore::None);
-        assert_eq!(chore(&volume, &short(Some(device("1", 9, "a"))), LIMITS), Chore::Forget);
+    fn an_old_disk_or_a_device_that_0_4_0_has_listed_is_no_seed() {
+        let device = Seed { file: "disk".into(), ..seed(Seal::Device {}, None) };
+        for listed in [seed(file(1), Some(MOVE)), device] {
+            assert!(!listed.is_partial_copy());
+            assert_eq!(chore(&listed, &seen(true), LIMITS), Chore::Forget);
+        }
     }
 
     #[test]
     fn a_lent_seed_is_taken_back_before_any_other_use() {
         let state = State::Lent { real: "disk".into(), write_stamp: String::new(), version: None };
         let lent = Seed { state, ..seed(file(1), None) };
-        assert_eq!(chore(&lent, &seen(None), LIMITS), Chore::TakeBack);
-        assert_eq!(allow(&lent, &file(1), &[]), Use::Forbidden);
+        assert_eq!(chore(&lent, &seen(false), LIMITS), Chore::TakeBack);
     }
 
     #[test]

@@ -14,9 +14,8 @@ use parking_lot::Mutex;
 
 use super::claim::{Claim, User};
 use super::loan::take_claim;
-use super::register::{self, Register, Seed, State};
+use super::register::{self, Register, Seed};
 use super::rules::{self, Chore, Limits, Seen};
-use super::seal::Seal;
 use super::{files, now_ms, pass};
 use crate::Libvirt;
 use crate::storage::copies::copy_targets::pin;
@@ -45,15 +44,15 @@ pub struct Stock {
 pub struct SeedFile {
     /// Whose disk it is.
     pub domain: Domain,
-    /// The file or device.
+    /// The file.
     pub path: PathBuf,
     /// Where it came from.
     pub origin: SeedOrigin,
-    /// The space that it takes. That is 0 for a device.
+    /// The space that it takes.
     pub bytes: u64,
     /// The space that it has booked beyond that.
     pub booked_bytes: u64,
-    /// When it is removed, by the time of day. Only a partial copy is.
+    /// When it is removed, by the time of day.
     pub expires_ms: Option<u64>,
     /// Its file system.
     device: u64,
@@ -63,8 +62,8 @@ impl Stock {
     /// Looks at the host's storage.
     pub fn take() -> Self {
         let describe = |domain: &Domain, seed: Seed| {
-            let file = seed.file.metadata().ok()?;
-            let bytes = if seed.is_device() { 0 } else { file.blocks() * 512 };
+            let file = seed.file.metadata().ok().filter(|_| seed.is_partial_copy())?;
+            let bytes = file.blocks() * 512;
             Some(SeedFile {
                 domain: domain.clone(),
                 origin: seed.origin,
@@ -160,7 +159,7 @@ pub(crate) fn make_room(uuid: Uuid, copies: &[Copy]) {
     refresh_stock();
 }
 
-/// Removes the seeds of the domain of that name, unless a move is using them. An old disk stays.
+/// Removes the seeds of the domain of that name, unless a move is using them.
 pub fn drop_seed(name: &str) -> io::Result<()> {
     let mut named = register::all().filter(|(domain, _)| domain.name == name);
     named.try_for_each(|(domain, _)| remove_partial_copies(&domain, |_| true))?;
@@ -202,14 +201,7 @@ impl Libvirt {
         if may_have_run {
             return register::update(domain, |register| register.seeds.clear());
         } else if Claim::user(domain.uuid) != Some(User::Move) {
-            // While no agent was here, anyone may have written to a device.
             return Ok(());
-        }
-        for seed in register::read(domain.uuid).seeds {
-            if seed.is_device() && seed.state == State::Open {
-                let state = State::Sealed { seal: Seal::of(&seed.file, None)?, version: None };
-                register::update(domain, |register| register.put(Seed { state, ..seed }))?;
-            }
         }
         self.do_chores(domain)
     }
@@ -242,12 +234,10 @@ impl Libvirt {
 }
 
 fn look_at(seed: &Seed) -> io::Result<Seen> {
-    let sealed = if let State::Sealed { seal, .. } = &seed.state { Some(seal) } else { None };
-    let found = files::find(&Storage::spawn()?, &seed.file, &seed.place);
     Ok(Seen {
-        seal: found.and_then(|_| Seal::at_a_glance(&seed.file, sealed).ok()),
+        is_there: files::find(&Storage::spawn()?, &seed.file, &seed.place).is_some(),
         stored_bytes: seed.file.metadata().map_or(0, |file| file.blocks() * 512),
-        is_space_short: seed.is_partial_copy() && pin(&seed.file).is_ok_and(|file| is_short(&file)),
+        is_space_short: pin(&seed.file).is_ok_and(|file| is_short(&file)),
         has_just_started: STARTED.elapsed() < MOUNT_TIME,
         now_ms: now_ms(),
     })

@@ -1,4 +1,4 @@
-//! Seeds that outlive a move: after a failure, on the way back, and copied ahead.
+//! Seeds that outlive a move: after a failure, and copied ahead. An old disk is none.
 //!
 //! Each test also makes its guest's writes to a reference image, and compares the disk with that.
 
@@ -164,10 +164,15 @@ impl Site {
         })
     }
 
-    /// Waits until the host has its old disk as a seed.
-    fn await_old_disk(&self, host: &str) -> Result<()> {
-        let listed = || self.run(host, "grep -q left-behind /var/lib/libvirt/decant/seeds/*");
-        self.hosts.0.retry("its old disk to be a seed", listed).map(drop)
+    /// Zeroes the host's volume, once a move to that host has been refused for the data on it.
+    fn refuse_and_zero(&self, host: &str) -> Result<()> {
+        self.hosts.0.retry("the volume's data to refuse the move", || {
+            let refusal = self.hosts.send("web", host, None).err().map(|why| why.to_string());
+            let refusal = refusal.expect("a volume that holds data is being overwritten");
+            ensure!(refusal.contains("it holds other data"), "{refusal}");
+            Ok(())
+        })?;
+        self.run(host, "blkdiscard -fz web").map(drop)
     }
 
     fn decant(&self, arguments: &str) -> Result<String> {
@@ -243,7 +248,7 @@ fn caught(bug: &str, words: &str, scenario: impl FnOnce(Setting<'_>) -> Result<(
 fn retries(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(kind, setting, "")?;
     site.cancel_at(DATA_MIB * 9 / 10)?;
-    site.expect_files("b", &[if kind == Kind::Volume { "" } else { PARTIAL }])?;
+    site.expect_files("b", &[PARTIAL])?;
     site.write("a", 1, 0)?;
     site.request("a", "write -z -u 4M 2M")?;
     let sent = site.migrate("b")?;
@@ -262,8 +267,12 @@ fn a_retry_of_an_overlay_sends_only_the_rest() {
 }
 
 #[test]
-fn a_retry_onto_a_volume_needs_no_zeroing() {
-    sound(|setting| retries(Kind::Volume, setting));
+fn a_volume_that_a_failed_move_has_written_to_is_overwritten_only_once_it_is_zeroed() {
+    sound(|setting| {
+        let site = Site::start(Kind::Volume, setting, "")?;
+        site.cancel_at(DATA_MIB / 4)?;
+        site.refuse_and_zero("b").and_then(|()| site.migrate("b")).map(drop)
+    });
 }
 
 #[test]
@@ -305,46 +314,40 @@ fn a_partial_copy_gives_way_to_a_move_and_to_tenants() {
     });
 }
 
+/// The guest leaves `a` and comes back, and a copy ahead comes and goes before that.
 fn comes_back(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(kind, setting, "")?;
-    let (rig, holds) = (&site.hosts.0, site.hosts.0.testbed.holds()?);
-    // So that the guest writes before the move has ended.
-    holds.hold("web", Point::BeforeConfirm)?;
-    let id = site.hosts.send("web", "b", None)?;
-    holds.await_held("web", Point::BeforeConfirm, PATIENCE)?;
+    site.migrate("b").and_then(|_| site.expect_files("a", &[OLD]))?;
+    let sum = || site.run("a", "cksum web.decant-old-*").context("the old disk has gone");
+    let before = sum()?;
     site.write("b", 1, 0)?;
-    holds.release("web", Point::BeforeConfirm)?;
-    rig.await_end(id).and_then(|_| site.hosts.expect_on("web", "b"))?;
-    for (byte, from, to) in [(2, "b", "a"), (3, "a", "b")] {
-        site.await_old_disk(to)?;
-        site.write(from, byte, 200 + u64::from(byte))?;
-        site.request(from, &format!("write -z -u {byte}0M 1M"))?;
-        let sent = site.migrate(to)?;
-        ensure!(sent <= LITTLE && site.comparisons(from)? == 0, "it sent {sent} bytes");
-        site.expect_files(to, &[""])?;
-    }
-    site.hosts.0.virsh("b", "destroy web")?;
-    site.hosts.0.virsh("b", "start web").and_then(|_| site.check("b"))
+    site.decant("host drain b --prepare")?;
+    site.expect_files("a", &[OLD, PARTIAL])?;
+    site.decant("preparation cancel")?;
+    site.expect_files("a", &[OLD])?;
+    site.migrate("a").and_then(|_| site.expect_files("a", &["", OLD]))?;
+    ensure!(sum()? == before);
+    site.hosts.0.virsh("a", "destroy web")?;
+    site.hosts.0.virsh("a", "start web").and_then(|_| site.check("a"))
 }
 
 #[test]
-fn the_way_back_of_a_raw_disk_sends_only_what_was_written() {
+fn neither_a_copy_ahead_nor_the_way_back_takes_an_old_raw_disk() {
     sound(|setting| comes_back(Kind::Raw, setting));
 }
 
 #[test]
-fn the_way_back_of_an_overlay_sends_only_what_was_written() {
-    sound(|setting| comes_back(Kind::Overlay, setting));
-}
-
-#[test]
-fn the_way_back_onto_a_volume_needs_no_zeroing() {
-    sound(|setting| comes_back(Kind::Volume, setting));
-}
-
-#[test]
-fn the_way_back_goes_by_a_bitmap_under_debian_12() {
+fn neither_a_copy_ahead_nor_the_way_back_takes_an_old_overlay_under_debian_12() {
     sound(|setting| comes_back(Kind::Overlay, under("bookworm", setting)));
+}
+
+#[test]
+fn an_old_volume_is_overwritten_only_once_it_is_zeroed() {
+    sound(|setting| {
+        let site = Site::start(Kind::Volume, setting, "")?;
+        site.migrate("b").and_then(|_| site.write("b", 1, 0))?;
+        site.refuse_and_zero("a").and_then(|()| site.migrate("a")).map(drop)
+    });
 }
 
 #[test]
@@ -353,24 +356,25 @@ fn an_overlay_is_copied_ahead_under_debian_12() {
 }
 
 #[test]
-fn the_way_back_goes_by_a_bitmap_under_debian_testing() {
-    sound(|setting| comes_back(Kind::Raw, under("forky", setting)));
+fn a_raw_disk_is_copied_ahead_under_debian_testing() {
+    sound(|setting| is_copied_ahead(Kind::Raw, under("forky", setting)));
 }
 
 fn under<'a>(suite: &str, (options, bug): Setting<'a>) -> Setting<'a> {
     (Options { debian: vec![suite.into()], ..options }, bug)
 }
 
-/// The guest leaves `a`, the tenant does something on `b`, and the guest comes back.
-fn comes_back_after(tenant: &str, setting: Setting<'_>) -> Result<()> {
-    let site = Site::start(Kind::Qcow2, setting, "")?;
-    site.migrate("b").and_then(|_| site.await_old_disk("a"))?;
-    site.write("b", 1, 0)?;
-    site.run("b", tenant)?;
-    site.hosts.expect_on("web", "b")?;
-    site.write("b", 2, 1)?;
-    let sent = site.migrate("a")?;
-    ensure!(sent <= LITTLE && site.comparisons("b")? == 1, "it sent {sent} bytes");
+/// The disk is copied ahead, someone runs that `script` on the source, and the guest moves.
+fn is_compared_after(kind: Kind, script: &str, setting: Setting<'_>) -> Result<()> {
+    let site = Site::start(kind, setting, "")?;
+    site.prepare()?;
+    let before = site.comparisons("a")?;
+    site.write("a", 1, 0)?;
+    site.run("a", script)?;
+    site.hosts.expect_on("web", "a")?;
+    site.write("a", 2, 1)?;
+    let sent = site.migrate("b")?;
+    ensure!(sent <= LITTLE && site.comparisons("a")? > before, "it sent {sent} bytes");
     Ok(())
 }
 
@@ -378,11 +382,11 @@ fn loses_its_bitmap(setting: Setting<'_>) -> Result<()> {
     let remove = r#"first() { virsh qemu-monitor-command web query-block | grep -o "$1" | head -1; }
         node=$(first '"node-name":"[^"]*"') name=$(first '"name":"decant-kept-[0-9a-f]*"')
         virsh qemu-monitor-command web block-dirty-bitmap-remove "\"node\":${node#*:}" "$name" | grep return"#;
-    comes_back_after(remove, setting)
+    is_compared_after(Kind::Qcow2, remove, setting)
 }
 
 #[test]
-fn without_its_bitmap_the_way_back_goes_by_digests() {
+fn without_its_bitmap_a_seed_is_compared() {
     sound(loses_its_bitmap);
 }
 
@@ -391,55 +395,36 @@ fn shrinks(setting: Setting<'_>) -> Result<()> {
         "for size in 100M 256M; do virsh blockresize web vda $size; truncate -s $size {}; done",
         reference()
     );
-    comes_back_after(&tenant, setting)
+    is_compared_after(Kind::Qcow2, &tenant, setting)
 }
 
 #[test]
-fn after_a_shrink_and_a_growth_the_way_back_goes_by_digests() {
+fn after_a_shrink_and_a_growth_a_seed_is_compared() {
     sound(shrinks);
 }
 
-/// The guest leaves `a`, something is done there or on `b`, and the guest comes back to a new file.
-fn keeps_old_disk((host, script): (&str, &str), setting: Setting<'_>) -> Result<()> {
-    let site = Site::start(Kind::Qcow2, setting, "")?;
-    site.migrate("b").and_then(|_| site.await_old_disk("a"))?;
-    site.run(host, script)?;
-    site.hosts.expect_on("web", "b")?;
-    let sum = || site.run("a", "cksum web.decant-old-*").context("the old disk has gone");
-    let before = sum()?;
-    let moved = site.write("b", 1, 0).and_then(|()| site.migrate("a"));
-    ensure!(sum()? == before);
-    moved.map(drop)
-}
-
-fn is_edited(setting: Setting<'_>) -> Result<()> {
-    keeps_old_disk(("a", "echo mine | dd of=$(ls web.decant-old-*) seek=9 conv=notrunc"), setting)
+/// A script that writes 1 MiB into the raw disk through descriptor 7, past QEMU, and then runs `last`.
+fn upload(last: &str) -> String {
+    let write = "yes upload | dd bs=1M count=1 iflag=fullblock seek=9 conv=notrunc";
+    format!("exec 7<>web; {write} >&7; {write} of={}; {last}", reference())
 }
 
 #[test]
-fn an_old_disk_that_someone_has_written_to_is_not_overwritten() {
-    sound(is_edited);
-}
-
-fn is_restored(setting: Setting<'_>) -> Result<()> {
-    let backup = reference();
-    let restore =
-        format!("virsh destroy web; qemu-img convert -n -O qcow2 {backup} web; virsh start web");
-    keeps_old_disk(("b", &restore), setting)
+fn after_another_process_has_written_to_a_disk_its_seed_is_compared() {
+    sound(|setting| is_compared_after(Kind::Raw, &upload("true"), setting));
 }
 
 #[test]
-fn an_old_disk_is_not_overwritten_for_a_guest_that_was_restored_from_a_backup() {
-    sound(is_restored);
+fn a_seed_is_compared_if_another_process_has_written_to_its_disk_and_still_has_that_open() {
+    let stays = upload("sleep infinity >/dev/null 2>&1 &");
+    sound(|setting| is_compared_after(Kind::Raw, &stays, setting));
 }
 
-/// As when a disk is unplugged, restored and plugged in again, which this guest could not acknowledge.
 #[test]
-fn an_old_disk_is_not_overwritten_if_the_guests_qemu_has_let_go_of_its_disk_meanwhile() {
-    let copy = "virsh blockcopy web vda --format qcow2 --transient-job --pivot --wait";
-    let away_and_back =
-        format!("{copy} {LOCAL}/away; {copy} {LOCAL}/web --reuse-external; rm away");
-    sound(|setting| keeps_old_disk(("b", &away_and_back), setting));
+fn after_a_snapshot_and_its_commit_a_seed_is_compared() {
+    let backup = "virsh snapshot-create-as web top --disk-only --no-metadata
+                  virsh blockcommit web vda --active --pivot --wait; rm web.top";
+    sound(|setting| is_compared_after(Kind::Qcow2, backup, setting));
 }
 
 #[test]
@@ -470,67 +455,54 @@ fn an_old_disk_is_not_overwritten_after_a_lost_vm() {
     });
 }
 
-#[test]
-fn a_volume_that_someone_has_written_to_is_not_overwritten() {
-    sound(|setting| {
-        let site = Site::start(Kind::Volume, setting, "")?;
-        site.migrate("b").and_then(|_| site.await_old_disk("a"))?;
-        site.run("a", "echo mine | dd of=web seek=99999 conv=notrunc")?;
-        let refusal = site.hosts.send("web", "a", None).err().context("it has moved")?.to_string();
-        ensure!(refusal.contains("it holds other data"), "{refusal}");
-        Ok(())
-    });
-}
-
 fn is_refused_late(setting: Setting<'_>) -> Result<()> {
     let site = Site::start(Kind::Qcow2, setting, "")?;
-    site.migrate("b").and_then(|_| site.await_old_disk("a"))?;
-    let (rig, source) = (&site.hosts.0, site.hosts.0.testbed.host("a"));
-    let has_real_name = || anyhow::Ok(site.hosts.files("a")?.contains(&"web".into()));
-    site.run("a", "touch /var/lib/libvirt/qemu/save/web.save")?;
-    ensure!(site.hosts.send("web", "a", None).is_err());
-    ensure!(!has_real_name()?, "an old disk has the real name");
-    site.run("a", "rm /var/lib/libvirt/qemu/save/web.save")?;
+    site.prepare()?;
+    let (rig, destination) = (&site.hosts.0, site.hosts.0.testbed.host("b"));
+    let has_real_name = || anyhow::Ok(site.hosts.files("b")?.contains(&"web".into()));
+    site.run("b", "touch /var/lib/libvirt/qemu/save/web.save")?;
+    ensure!(site.hosts.send("web", "b", None).is_err());
+    ensure!(!has_real_name()?, "a seed has the real name");
+    site.run("b", "rm /var/lib/libvirt/qemu/save/web.save")?;
 
     let hook = "/etc/libvirt/hooks/qemu.d/wait";
     let waits = r#"#!/bin/sh\n[ "$2" != prepare ] || { touch /run/waiting; sleep 600; }\n"#;
     site.run(
-        "a",
+        "b",
         &format!("mkdir -p $(dirname {hook}); printf '{waits}' >{hook}; chmod +x {hook}"),
     )?;
-    (source.kill_libvirtd()?.heal)().and_then(|()| rig.await_libvirtd("a"))?;
+    (destination.kill_libvirtd()?.heal)().and_then(|()| rig.await_libvirtd("b"))?;
     std::thread::scope(|scope| {
-        let to_a =
-            decant_api::controller::MigrateVm { destination: Some("a".into()), parameters: None };
+        let to_b =
+            decant_api::controller::MigrateVm { destination: Some("b".into()), parameters: None };
         let Testbed { api, runtime, .. } = &*rig.testbed;
-        let waits = || site.run("a", "test -e /run/waiting");
-        rig.retry("the host to be heard", || Ok(runtime.block_on(api.plan_move("web", &to_a))?))?;
-        scope.spawn(move || runtime.block_on(api.migrate_vm("web", &to_a)));
+        let waits = || site.run("b", "test -e /run/waiting");
+        rig.retry("the host to be heard", || Ok(runtime.block_on(api.plan_move("web", &to_b))?))?;
+        scope.spawn(move || runtime.block_on(api.migrate_vm("web", &to_b)));
         rig.retry("Prepare", waits)?;
         ensure!(has_real_name()?);
-        site.run("a", &format!("rm {hook}"))?;
-        (source.power_off(Harm::Crashed, None)?.heal)()
+        site.run("b", &format!("rm {hook}"))?;
+        (destination.power_off(Harm::Crashed, None)?.heal)()
     })?;
-    site.expect_files("a", &[OLD])?;
-    site.hosts.expect_on("web", "b")?;
-    site.write("b", 1, 0)?;
-    ensure!(site.migrate("a")? <= LITTLE && site.comparisons("b")? == 0);
+    site.expect_files("b", &[PARTIAL])?;
+    site.hosts.expect_on("web", "a")?;
+    site.write("a", 1, 0)?;
+    ensure!(site.migrate("b")? <= LITTLE && site.comparisons("a")? == 0);
     Ok(())
 }
 
 #[test]
-fn an_old_disk_gets_its_name_back_if_its_move_ends_in_prepare() {
+fn a_seed_gets_its_name_back_if_its_move_ends_in_prepare() {
     sound(is_refused_late);
 }
 
-/// A rollout reboots the destination of nearly every seed, and upgrades its source's agent.
+/// A rollout reboots the destination of nearly every seed.
 fn is_copied_ahead(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let site = Site::start(kind, setting, "")?;
     let (rig, destination) = (&site.hosts.0, site.hosts.0.testbed.host("b"));
     site.prepare()?;
     ensure!(rig.virsh("b", "list --all --name")?.is_empty());
     (destination.power_off(Harm::Crashed, None)?.heal)()?;
-    (rig.testbed.host("a").kill_agent()?.heal)()?;
     site.request("a", "write -P 5 210M 20M")?;
     site.request("a", "write -z -u 10M 1M")?;
     let compare =
@@ -541,8 +513,26 @@ fn is_copied_ahead(kind: Kind, setting: Setting<'_>) -> Result<()> {
     })?;
     site.write("a", 1, 0)?;
     let sent = site.migrate("b")?;
+    // The one comparison is that with which the first copy has ended.
     ensure!(sent <= LITTLE && site.comparisons("a")? == 0, "it sent {sent} bytes");
     site.expect_files("b", &[""])
+}
+
+/// Nothing has watched the disk's file meanwhile.
+#[test]
+fn after_a_restart_of_the_sources_agent_a_seed_is_compared_before_the_move() {
+    sound(|setting| {
+        let site = Site::start(Kind::Raw, setting, "")?;
+        site.prepare()?;
+        let killed = site.hosts.0.testbed.host("a").kill_agent()?;
+        site.run("a", &upload("true"))?;
+        (killed.heal)()?;
+        let compare =
+            format!("qemu-img compare -U -f raw -F raw web{PARTIAL}* {} >&2", reference());
+        site.hosts.0.retry("the seed to be compared", || site.run("b", &compare))?;
+        ensure!(site.migrate("b")? <= LITTLE);
+        Ok(())
+    });
 }
 
 #[test]
@@ -674,8 +664,5 @@ planted! {
     planted_trust_in_a_seed_that_changed_in_a_pass: "ChangedSeedTrusted", "the copy is wrong", is_damaged_in_a_pass;
     planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", loses_its_bitmap;
     planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", shrinks;
-    planted_late_bitmap: "WayBackBitmapLate", "the copy is wrong", |setting| comes_back(Kind::Raw, setting);
-    planted_reuse_of_an_unrelated_disk: "UnrelatedOldDiskReused", "the old disk has gone", is_restored;
-    planted_reuse_of_a_changed_disk: "ChangedOldDiskReused", "the old disk has gone", is_edited;
     planted_forgotten_loan: "LentSeedForgotten", "has the real name", is_refused_late;
 }
