@@ -43,6 +43,9 @@ pub fn of_domain(
     if let Some(reason) = why_busy(connection, domain)? {
         return Ok(Some(Vetoed::for_now(reason)));
     }
+    if let Some(reason) = connection.why_chain_too_long(domain)? {
+        return Ok(Some(Vetoed::lasting(reason)));
+    }
     if let Some(reason) = interrupts::why_not(domain, xml) {
         return Ok(Some(Vetoed::lasting(reason)));
     }

@@ -280,7 +280,8 @@ impl Connection {
         self.call(CREATE, domain.encode()).map(drop)
     }
 
-    /// Passes a command to QEMU's monitor. It waits while an incoming migration is open.
+    /// Passes a command to QEMU's monitor. It waits while an incoming migration is open. A query whose reply
+    /// could be [too deep for libvirt](Self::why_chain_too_long) is refused.
     pub fn qmp(
         &mut self,
         domain: &Domain,
@@ -288,6 +289,15 @@ impl Connection {
         arguments: Value,
     ) -> Result<Value, Error> {
         let _span = tracing::trace_span!("qmp", command).entered();
+        let nests_chains = match command {
+            "query-block" => true,
+            "query-blockstats" => arguments["query-nodes"] != true,
+            "query-named-block-nodes" => arguments["flat"] != true,
+            _ => false,
+        };
+        if nests_chains && let Some(why) = self.why_chain_too_long(domain)? {
+            return Err(Error::Monitor(why));
+        }
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
         let reply = self.call(MONITOR_COMMAND, domain.encode().bytes(in_ascii(&request)).u32(0))?;
         let mut reply: Value = serde_json::from_slice(Decoder::new(&reply).bytes()?)

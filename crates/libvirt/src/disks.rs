@@ -1,6 +1,7 @@
 //! The files and devices behind a domain's disks.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use roxmltree::{Document, Node};
@@ -20,6 +21,16 @@ const VOL_LOOKUP_BY_NAME: Procedure = Procedure::remote(95);
 const VOL_GET_PATH: Procedure = Procedure::remote(100);
 const GET_LIB_VERSION: Procedure = Procedure::remote(157);
 const LIST_ALL_DOMAINS: Procedure = Procedure::remote(273);
+
+/// These libvirts may parse only 31 levels of JSON. The first is the first to use json-c, and 12.8 is known to
+/// parse more. See `journal/bug-long-chain-breaks-the-monitor.md`.
+const SHALLOW_VERSIONS: Range<u64> = 10_008_000..12_008_000;
+
+/// `query-block` takes 10 of those for an image with bitmaps. One is left for a snapshot just after the check.
+const SHALLOW_DEPTH: usize = 20;
+
+/// For any other libvirt. decant's own parser takes 128 levels.
+const MAX_DEPTH: usize = 100;
 
 /// One `<disk>`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +79,11 @@ pub struct Disk {
     pub offset: u64,
     /// Whose I/O thread serves it, if any does.
     pub io_thread: Option<IoThread>,
+    /// Whether each of its guest's writes is known to pass through QEMU's block layer, where bitmaps and
+    /// mirrors see it. A LUN's go straight to its device, and a vhost-user disk's to its backend.
+    pub is_emulated: bool,
+    /// How many images and filters lie on its lowest image.
+    pub depth: usize,
 }
 
 /// Whose I/O thread serves a disk.
@@ -161,6 +177,18 @@ impl Disk {
                 .find_map(|it| it.attribute("offset")?.parse().ok())
                 .unwrap_or(0),
             io_thread: IoThread::of(disk),
+            is_emulated: matches!(
+                disk.attribute("device"),
+                None | Some("disk" | "cdrom" | "floppy")
+            ) && matches!(
+                disk.attribute("type"),
+                None | Some("file" | "block" | "volume" | "network" | "nvme" | "vhostvdpa")
+            ),
+            depth: (disk.descendants().filter(|node| node.has_attribute("type")))
+                .filter(|node| node.has_tag_name("backingStore"))
+                .count()
+                + disk.descendants().filter(|node| node.has_tag_name("throttlefilter")).count()
+                + usize::from(attribute("driver", "copy_on_read") == Some("on")),
             below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
         }
     }
@@ -273,7 +301,30 @@ impl Connection {
 
     /// Whether a migration takes `migrate_disks_detect_zeroes`, which came in libvirt 10.9.
     pub fn can_detect_zeroes(&mut self) -> Result<bool, Error> {
-        Ok(Decoder::new(&self.call(GET_LIB_VERSION, Encoder::default())?).u64()? >= 10_009_000)
+        Ok(self.library_version()? >= 10_009_000)
+    }
+
+    /// Why QEMU must not be asked about that domain's disks, if so. Its reply nests one level for each image
+    /// of a chain, and libvirt closes a domain's monitor for good at a reply that is too deep for it.
+    pub fn why_chain_too_long(&mut self, domain: &Domain) -> Result<Option<String>, Error> {
+        let deepest = self.disks(domain, false)?.into_iter().max_by_key(|disk| disk.depth);
+        let Some(Disk { target, depth, .. }) = deepest.filter(|disk| disk.depth > SHALLOW_DEPTH)
+        else {
+            return Ok(None);
+        };
+        let is_shallow = SHALLOW_VERSIONS.contains(&self.library_version()?);
+        let limit = if is_shallow { SHALLOW_DEPTH } else { MAX_DEPTH };
+        Ok((depth > limit).then(|| {
+            format!(
+                "its disk {target} has a chain of {depth} backing images and filters, and this \
+                 libvirt can lose a domain's monitor at more than {limit}; shorten it with \
+                 `virsh blockcommit` or `blockpull`"
+            )
+        }))
+    }
+
+    fn library_version(&mut self) -> Result<u64, Error> {
+        Ok(Decoder::new(&self.call(GET_LIB_VERSION, Encoder::default())?).u64()?)
     }
 }
 
