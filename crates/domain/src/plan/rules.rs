@@ -209,6 +209,12 @@ fn check_modes(plan: &DiskPlan, disks: &[Disk]) -> Result<(), String> {
                 "its disk {target} has `cache='unsafe'`, so nothing can make sure that the \
                  guest's writes have left this host; restart it with another cache mode"
             ));
+        } else if !disk.is_emulated && is_copied {
+            return Err(format!(
+                "its disk {target} is passed through to the guest, as `device='lun'` is, so QEMU \
+                 does not see its writes and a copy would miss them; restart it with \
+                 `device='disk'`, or {remedy}"
+            ));
         } else if disk.is_shareable && is_copied {
             return Err(format!(
                 "its disk {target} is `<shareable/>`, so a copy would part it from the other \

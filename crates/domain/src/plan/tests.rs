@@ -411,3 +411,24 @@ fn an_image_is_looked_for_where_the_callers_xml_has_it() {
         assert!(refusal.unwrap().contains("only one host"));
     }
 }
+
+#[test]
+fn a_disk_whose_writes_go_past_qemu_is_not_copied() {
+    let named = Copies::Whole(vec!["vda".into()]);
+    for (kind, path, moves) in [
+        ("type='block' device='disk'", "/dev/vg0/a", true),
+        ("type='block' device='lun'", "/dev/vg0/a", false),
+        ("type='block' device='unheard-of'", "/dev/vg0/a", false),
+        ("type='unheard-of'", "/dev/vg0/a", false),
+    ] {
+        let xml =
+            xml(&format!("<source dev='{path}'/>")).replace("<disk>", &format!("<disk {kind}>"));
+        for copies in [None, Some(&named), Some(&Copies::Top(Vec::new()))] {
+            let plan =
+                host().plan(&facts(&xml, &xml, None), Wishes { copies, ..Wishes::default() });
+            assert_eq!(plan.unwrap().refusal.is_none(), moves, "{kind} {copies:?}");
+        }
+    }
+    let shared = xml("<source dev='/dev/san/a'/>").replace("<disk>", "<disk device='lun'>");
+    assert_eq!(by_lists(&facts(&shared, &shared, None)).refusal, None);
+}
