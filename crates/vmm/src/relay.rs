@@ -23,7 +23,10 @@ pub trait Relay: Send + Sync {
     /// From now on, each new stream of [`Service::Nbd`] has its writes answered before the destination has
     /// them, as by a write-back cache. A flush on that stream waits for them. If one is lost, this relay closes,
     /// and the move fails.
-    fn answer_writes_early(&self);
+    ///
+    /// A zero write is also kept apart from other writes to its clusters. `cluster_bytes` is the largest of the
+    /// copies' clusters, if all are known.
+    fn answer_writes_early(&self, cluster_bytes: Option<u64>);
 
     /// Returns once the destination has answered all those writes. Call it while the VMM sends no more, before
     /// anything else writes to the copies.

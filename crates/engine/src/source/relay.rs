@@ -115,8 +115,8 @@ impl decant_vmm::Relay for Relay {
         self.listen(service, listener).map_err(unreached)
     }
 
-    fn answer_writes_early(&self) {
-        self.dialer.upgrade().inspect(|dialer| dialer.caches.enable());
+    fn answer_writes_early(&self, cluster_bytes: Option<u64>) {
+        self.dialer.upgrade().inspect(|dialer| dialer.caches.enable(cluster_bytes));
     }
 
     fn settle(&self) -> Result<(), decant_vmm::Error> {

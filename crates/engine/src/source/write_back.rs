@@ -3,13 +3,12 @@
 
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_protocol::relay::MAX_BODY_BYTES;
-use decant_protocol::write_back::WriteBack;
 use decant_protocol::write_back::nbd::{self, MAGIC_BYTES, Request};
+use decant_protocol::write_back::{MAX_CLUSTER_BYTES, WriteBack};
 use parking_lot::{Condvar, Mutex};
 
 /// The longest header of a request.
@@ -21,7 +20,8 @@ type OnBroken = dyn Fn(Option<String>) + Send + Sync;
 /// The caches of one move.
 #[derive(Default)]
 pub struct Caches {
-    is_wanted: AtomicBool,
+    /// Set once they are enabled.
+    cluster_bytes: Mutex<Option<u64>>,
     all: Mutex<Vec<Weak<Cache>>>,
 }
 
@@ -55,8 +55,8 @@ pub struct Replies {
 }
 
 impl Caches {
-    pub fn enable(&self) {
-        self.is_wanted.store(true, Relaxed);
+    pub fn enable(&self, cluster_bytes: Option<u64>) {
+        *self.cluster_bytes.lock() = cluster_bytes.or(Some(MAX_CLUSTER_BYTES));
     }
 
     /// A cache for the VMM's `client` socket, if they are enabled.
@@ -65,11 +65,9 @@ impl Caches {
         client: &UnixStream,
         on_broken: impl Fn(Option<String>) + Send + Sync + 'static,
     ) -> io::Result<Option<(Requests, Replies)>> {
-        if !self.is_wanted.load(Relaxed) {
-            return Ok(None);
-        }
+        let Some(cluster_bytes) = *self.cluster_bytes.lock() else { return Ok(None) };
         let cache = Arc::new(Cache {
-            machine: Some(WriteBack::default()).into(),
+            machine: Some(WriteBack::new(cluster_bytes)).into(),
             on_answer: Condvar::new(),
             client: client.try_clone()?,
             began: Instant::now(),

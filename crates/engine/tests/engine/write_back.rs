@@ -39,7 +39,7 @@ fn expect(server: &UnixStream, request: &[u8]) -> Vec<u8> {
 
 /// The client's socket and the server's, after one write has been answered early, and that write's cookie.
 fn with_a_promise(relayed: &Relayed) -> (UnixStream, UnixStream, Vec<u8>) {
-    relayed.relay.answer_writes_early();
+    relayed.relay.answer_writes_early(Some(1));
     let (mut client, server) = relayed.open();
     carry(b"NBDMAGICIHAVEOPT\0\x03", &server, &client);
     carry(b"\0\0\0\x03IHAVEOPT\0\0\0\x07\0\0\0\x07\0\0\0\x01a\0\0", &client, &server);

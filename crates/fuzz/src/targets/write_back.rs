@@ -17,7 +17,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 pub fn feed(mut input: &[u8]) -> Option<()> {
-    let (mut cache, mut unanswered) = (WriteBack::default(), Vec::new());
+    let (mut cache, mut unanswered) = (WriteBack::new(64 << 10), Vec::new());
     while let Some(&magic) = input.first_chunk() {
         let now = Duration::from_millis(u64::MAX / input.len() as u64 % 1000);
         let header = input.get(..nbd::header_bytes(magic).ok()?)?;

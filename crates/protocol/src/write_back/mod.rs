@@ -10,6 +10,10 @@
 //! 3. A promise cannot be taken back. So if a change or a flush fails, or the stream ends with a promise open, the
 //!    copy is [lost](WriteBack::is_broken), and nothing more is answered.
 //!
+//! It also keeps the server from a race of its own. QEMU widens a zero write to a whole qcow2 cluster, and may
+//! free that under a write to another part of it. So a request that clears has its clusters to itself. See
+//! `journal/bug-split-cluster-corrupts-qcow2.md`.
+//!
 //! The last flush falls in the guest's pause, and waits for the promises. So their bytes keep to a
 //! *window*, which grows while changes wait for it and real answers are prompt, and shrinks when those are late.
 
@@ -18,11 +22,12 @@ pub mod nbd;
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use decant_sabotage::Sabotage;
 
-use self::nbd::{Command, FromServer, Reply, Request};
+use self::nbd::{Command, Effect, FromServer, Reply, Request};
 use crate::malformed::Malformed;
 
 /// The window at first, and at most.
@@ -37,6 +42,9 @@ const PATIENCE: Duration = Duration::from_millis(10);
 
 /// The most requests that the client may be waiting for. QEMU has 16.
 const MAX_UNANSWERED: usize = 256;
+
+/// No image has larger clusters.
+pub const MAX_CLUSTER_BYTES: u64 = 2 << 20;
 
 /// Why a stream must end.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,8 +69,11 @@ struct Open {
 pub struct WriteBack {
     /// What the server has yet to answer, by our cookies.
     open: BTreeMap<u64, Open>,
-    /// The start and end of each change among those. None overlaps another.
-    changes: BTreeMap<u64, u64>,
+    /// The start and end of the [reach](Self::reach) of each of those that has an effect. None overlaps another.
+    reaches: BTreeMap<u64, u64>,
+    /// How many of those are [changes](Command::Change).
+    changes: usize,
+    cluster_bytes: u64,
     /// The changes that have come whole, and wait for room in the window.
     waiting: VecDeque<u64>,
     promises: usize,
@@ -78,11 +89,14 @@ pub struct WriteBack {
     replies: Vec<u8>,
 }
 
-impl Default for WriteBack {
-    fn default() -> Self {
+impl WriteBack {
+    /// For an export whose clusters are no larger than that.
+    pub fn new(cluster_bytes: u64) -> Self {
         Self {
             open: BTreeMap::new(),
-            changes: BTreeMap::new(),
+            reaches: BTreeMap::new(),
+            changes: 0,
+            cluster_bytes: cluster_bytes.clamp(1, MAX_CLUSTER_BYTES).next_power_of_two(),
             waiting: VecDeque::new(),
             promises: 0,
             promised_bytes: 0,
@@ -117,20 +131,19 @@ impl WriteBack {
     /// Takes a request's header, and gives the cookie under which it goes on. `None` if it has to wait for a
     /// real answer, and so do all that follow it.
     pub fn admit(&mut self, request: &Request, now: Duration) -> Option<u64> {
-        let Request { range, command, .. } = request;
-        let must_wait = match command {
-            Command::Barrier => {
-                !self.changes.is_empty() && !is_planted(Sabotage::FlushPassesWrites)
-            }
-            _ if is_planted(Sabotage::OverlapsUnordered) => false,
-            _ => self.changes.range(..range.end).next_back().is_some_and(|it| *it.1 > range.start),
-        };
+        let reach = self.reach(request);
+        let last = self.reaches.range(..reach.end).next_back();
+        let overlaps = last.is_some_and(|(_, &end)| end > reach.start);
+        let is_behind_changes = request.command == Command::Barrier && self.changes > 0;
+        let must_wait = overlaps && !is_planted(Sabotage::OverlapsUnordered)
+            || is_behind_changes && !is_planted(Sabotage::FlushPassesWrites);
         if must_wait || self.has_failed || self.open.len() - self.promises >= MAX_UNANSWERED {
             return None;
         }
-        if is_change(request) {
-            self.changes.insert(range.start, range.end);
+        if request.effect != Effect::None {
+            self.reaches.insert(reach.start, reach.end);
         }
+        self.changes += usize::from(is_change(request));
         if self.open.is_empty() {
             self.heard_at = now;
         }
@@ -184,6 +197,13 @@ impl WriteBack {
         (self.promises > 0).then(|| now.saturating_sub(self.heard_at))
     }
 
+    /// What the server may touch for a request.
+    fn reach(&self, Request { range, effect, .. }: &Request) -> Range<u64> {
+        let unit = if *effect == Effect::Clears { self.cluster_bytes } else { 1 };
+        let end = range.end.checked_next_multiple_of(unit).unwrap_or(u64::MAX);
+        range.start - range.start % unit..end
+    }
+
     /// Gives the client's cookie, if the client is to get the reply.
     fn on_reply(&mut self, reply: Reply, now: Duration) -> Result<Option<u64>, Failure> {
         let Reply { cookie, is_last, error } = reply;
@@ -200,8 +220,11 @@ impl WriteBack {
             if !is_last {
                 return Err(Malformed::Invalid("it answers an NBD write in parts").into());
             }
-            self.changes.remove(&request.range.start);
+            self.changes -= 1;
             self.adjust_window(cost(&request), now.saturating_sub(sent_at));
+        }
+        if is_last && request.effect != Effect::None {
+            self.reaches.remove(&self.reach(&request).start);
         }
         if is_last {
             self.open.remove(&cookie);

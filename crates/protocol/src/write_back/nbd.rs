@@ -40,6 +40,17 @@ pub enum Command {
     Barrier,
 }
 
+/// What a request does to its range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// It changes nothing.
+    None,
+    /// It writes its payload.
+    Writes,
+    /// It zeroes or discards.
+    Clears,
+}
+
 /// A request's header.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
@@ -47,6 +58,8 @@ pub struct Request {
     pub cookie: u64,
     /// See [`Command`].
     pub command: Command,
+    /// See [`Effect`].
+    pub effect: Effect,
     /// The offsets that it concerns.
     pub range: Range<u64>,
     /// Whether it has an extended header, and so needs such a reply.
@@ -119,7 +132,13 @@ pub fn from_client(header: &[u8]) -> Result<(Option<Request>, usize), Malformed>
     };
     let has_payload = kind == 1 || is_extended && flags & FLAG_PAYLOAD != 0;
     let range = start..start.saturating_add(number(length));
-    let request = Request { cookie, command, range, is_extended };
+    let effect = match kind {
+        _ if range.is_empty() => Effect::None,
+        1 => Effect::Writes,
+        4 | 6 => Effect::Clears,
+        _ => Effect::None,
+    };
+    let request = Request { cookie, command, effect, range, is_extended };
     Ok((Some(request), if has_payload { payload(length)? } else { 0 }))
 }
 

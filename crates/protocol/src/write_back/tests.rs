@@ -14,6 +14,7 @@ thread_local! {
 
 const BLOCKS: usize = 12;
 const BLOCK: u64 = 64 << 10;
+const CLUSTER_BLOCKS: usize = 4;
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
@@ -44,6 +45,12 @@ struct Asked {
     version: u64,
     /// What the client had been told was written when it asked.
     known: [u64; BLOCKS],
+}
+
+impl Default for WriteBack {
+    fn default() -> Self {
+        Self::new(CLUSTER_BLOCKS as u64 * BLOCK)
+    }
 }
 
 #[derive(Default)]
@@ -97,6 +104,18 @@ impl Asked {
     fn changes(&self) -> bool {
         matches!(self.kind, WRITE | ZERO)
     }
+
+    /// Whether one of the two clears a part of a cluster that the other changes.
+    fn races_with(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|Self { blocks, .. }| {
+            blocks.start / CLUSTER_BLOCKS..blocks.end.div_ceil(CLUSTER_BLOCKS)
+        });
+        let share_cluster = own.start < others.end && others.start < own.end;
+        self.changes()
+            && other.changes()
+            && [self.kind, other.kind].contains(&ZERO)
+            && share_cluster
+    }
 }
 
 impl World {
@@ -135,6 +154,10 @@ impl World {
             && let Some(cookie) =
                 self.cache.admit(&nbd::from_client(header).unwrap().0.unwrap(), self.now)
         {
+            assert!(
+                !self.server.iter().any(|(_, open)| open.races_with(asked)),
+                "a cluster is split"
+            );
             self.server.push((cookie, asked.clone()));
             self.socket.pop_front();
             self.cache.on_whole(cookie);
@@ -171,7 +194,7 @@ impl World {
 fn step() -> impl Strategy<Value = Step> {
     let kind = prop::sample::select(&[WRITE, WRITE, WRITE, ZERO, READ, FLUSH]);
     let ask = (kind, 0..8, 0..BLOCKS, 1..3_usize).prop_map(|(kind, dice, start, length)| {
-        let flags = if dice == 0 && kind == WRITE { FUA } else { 0 };
+        let flags = if dice == 0 && matches!(kind, WRITE | ZERO) { FUA } else { 0 };
         Step::Ask { kind, flags, blocks: start..BLOCKS.min(start + length) }
     });
     let serve =

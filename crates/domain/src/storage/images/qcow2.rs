@@ -44,6 +44,12 @@ impl<'a> Header<'a> {
         number_in(self.0, 24, 8).ok().map(|bytes| bytes as u64)
     }
 
+    /// `None` for another format.
+    pub fn cluster_bytes(&self) -> Option<u64> {
+        let bits = number_in(self.0, 20, 4).ok().filter(|bits| (9..=21).contains(bits))?;
+        self.0.starts_with(b"QFI\xfb").then_some(1 << bits)
+    }
+
     /// The contents of its last extension of that kind, which is the one that QEMU heeds.
     pub fn extension(&self, kind: usize) -> Result<Option<&'a [u8]>, &'static str> {
         let number = |at, length| number_in(self.0, at, length);

@@ -296,8 +296,8 @@ impl Shared {
             return Err(Setback::Refused(why.into()));
         }
         let all = Vec::from_iter(disks.values().map(|(disk, _)| disk.clone()));
-        check_readable(connection, &self.domain, &all).map_err(|error| match error {
-            SeedError::IoThread(_) => Setback::Refused(error.to_string()),
+        check_readable(connection, &self.domain, &all, false).map_err(|error| match error {
+            SeedError::IoThread(..) => Setback::Refused(error.to_string()),
             _ => error.into(),
         })?;
         let outlines = if is_refresh { BTreeMap::new() } else { outlines(connection, &all)? };

@@ -42,9 +42,20 @@ pub(crate) struct Exported(Vec<(Export, Disk, Option<String>)>);
 impl Export {
     /// Call it after Prepare, which may have made the image.
     fn can_hold_bitmaps(&self) -> bool {
-        let mut start = [0; 8];
-        let read = File::open(&self.path).and_then(|mut it| it.read_exact(&mut start));
-        read.is_ok() && Header(&start).is_version_3()
+        self.header().is_some_and(|start| Header(&start).is_version_3())
+    }
+
+    fn cluster_bytes(&self, format: &str) -> Option<u64> {
+        match format {
+            "raw" => Some(1),
+            "qcow2" => Header(&self.header()?).cluster_bytes(),
+            _ => None,
+        }
+    }
+
+    fn header(&self) -> Option<[u8; 24]> {
+        let mut start = [0; 24];
+        File::open(&self.path).ok()?.read_exact(&mut start).ok().map(|()| start)
     }
 }
 
@@ -112,7 +123,9 @@ impl Exported {
         let open = || Seedbed::open((flows, source), (qemu, sockets.path(Service::Nbd)), &copies);
         let seedbed = self.0.iter().all(|(export, ..)| export.can_seed).then(open).transpose()?;
         let (mut awaited, mut ticket) = (Awaited::new(), seedbed.as_ref().map(Seedbed::ticket));
-        for (Export { target, path, is_empty_overlay, older, .. }, disk, node) in self.0 {
+        for (export, disk, node) in self.0 {
+            let cluster_bytes = export.cluster_bytes(&disk.format);
+            let Export { target, path, is_empty_overlay, older, .. } = export;
             let base = chain_of(&disk).filter(|_| is_empty_overlay && older.is_none());
             let is_alone = !is_empty_overlay && disk.below.is_empty() && disk.on_network.is_empty();
             // A blank image that is encrypted reads as noise. So may a volume that libvirt has just made, or the
@@ -125,7 +138,7 @@ impl Exported {
             let seed = AwaitedSeed { ticket: ticket.take(), is_zeros, older };
             awaited.insert(
                 target,
-                AwaitedCopy { base, node, seed: seedbed.is_some().then_some(seed) },
+                AwaitedCopy { base, node, cluster_bytes, seed: seedbed.is_some().then_some(seed) },
             );
         }
         let cookie = serde_json::to_string(&awaited).expect("its keys and paths are text");

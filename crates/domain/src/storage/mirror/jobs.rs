@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::machine::{Command, Job, JobState, next_in_clearing};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::sockets::Sockets;
+use crate::storage::nbd_server::{MIRROR_PREFIX, version};
 
 /// QEMU stands still, and its guest with it, while it connects to an export or drains a job's requests.
 /// No job's report then comes, so only this ends a move whose destination's QEMU does not answer.
@@ -88,6 +89,8 @@ pub struct Starter {
     pub aliases: Vec<String>,
     /// What the link gives the move, in bytes a second, if that is known.
     pub rate: Option<u64>,
+    /// The largest of the copies' clusters, if all are known.
+    pub cluster_bytes: Option<u64>,
 }
 
 impl Starter {
@@ -102,7 +105,7 @@ impl Starter {
     /// Starts a job on each disk's node.
     pub fn start_jobs(&mut self, sources: &[(String, Manner)]) -> Result<(), String> {
         let confinement = Confinement::of_host(&mut self.monitor).map_err(|it| it.to_string())?;
-        self.relay.answer_writes_early();
+        self.relay.answer_writes_early(self.cluster_bytes);
         // The socket goes when this returns, so QEMU cannot reconnect after a cut.
         let sockets = Sockets::listen(&[Service::Nbd], (&self.qemu, confinement), &*self.relay)
             .map_err(|error| error.to_string())?;
@@ -125,8 +128,7 @@ pub struct Jobs<'a>(pub &'a mut Connection, pub &'a Domain);
 
 impl Jobs<'_> {
     pub fn version(&mut self) -> Result<Version, Error> {
-        let version = self.qmp("query-version", json!({}))?;
-        Ok(["major", "minor", "micro"].map(|it| version["qemu"][it].as_u64().unwrap_or(0)).into())
+        version(self.0, self.1)
     }
 
     /// The node through which the guest reaches the disk with that alias.
@@ -267,7 +269,7 @@ pub fn explain(error: &Error) -> String {
 }
 
 fn name(index: usize) -> String {
-    format!("decant-mirror-{index}")
+    format!("{MIRROR_PREFIX}{index}")
 }
 
 fn read(job: &Value) -> Job {

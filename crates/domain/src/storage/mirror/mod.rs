@@ -61,6 +61,9 @@ struct AwaitedCopy {
     base: Option<Chain>,
     /// Its node in the destination's QEMU, if its format can hold bitmaps.
     node: Option<String>,
+    /// The unit in which its image is allocated. A destination of 0.4.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    cluster_bytes: Option<u64>,
     /// Set for every copy, or for none. A destination of 0.3.0 takes no seed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     seed: Option<AwaitedSeed>,
@@ -157,6 +160,8 @@ impl Mirror {
             relay: relay.clone(),
             aliases: self.disks.iter().map(|disk| disk.alias.clone()).collect(),
             rate,
+            cluster_bytes: (awaited.values())
+                .try_fold(1, |largest: u64, copy| Some(largest.max(copy.cluster_bytes?))),
         };
         // An earlier move's record may have been lost.
         let mut jobs = starter.jobs();
@@ -198,7 +203,7 @@ impl Mirror {
         seed::end(&copy.libvirt, qemu)?;
         let seeding = Seeding::new(&copy.libvirt, qemu, &self.disks, true);
         match seeding.and_then(|seeding| seeding.start_server().map(|()| seeding)) {
-            Err(error @ (SeedError::NoServer(_) | SeedError::IoThread(_))) => {
+            Err(error @ (SeedError::NoServer(_) | SeedError::IoThread(..))) => {
                 tracing::info!(%error, "its disks are not seeded, so QEMU copies all of them");
                 Ok(None)
             }
@@ -289,11 +294,13 @@ impl Mirror {
             return Ok(());
         }
         *state = State::Abandoned;
-        // First, since a seeding would start the jobs.
-        let swept = seed::end(&copy.libvirt, (&copy.domain, copy.process()?));
-        let cleared =
-            copy.libvirt.connect().and_then(|mut it| Jobs(&mut it, &copy.domain).clear(count));
-        let cleared = cleared.map_err(SeedError::from).and(swept);
+        let qemu = (&copy.domain, copy.process()?);
+        // A seeding would start the jobs, and its server must outlast them.
+        seed::stop(&copy.domain);
+        let cleared = copy.libvirt.connect().map_err(SeedError::from).and_then(|mut monitor| {
+            Jobs(&mut monitor, &copy.domain).clear(count)?;
+            seed::end(&copy.libvirt, qemu)
+        });
         cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame("end its copies", it))
     }
 }

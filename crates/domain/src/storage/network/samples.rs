@@ -360,7 +360,11 @@ impl<'a> Server<'a> {
 
 impl Drop for Server<'_> {
     fn drop(&mut self) {
-        _ = nbd_server::stop(self.libvirt, self.domain, &self.socket);
+        _ = nbd_server::stop(
+            self.libvirt,
+            (self.domain, &self.socket),
+            nbd_server::Beside::Nothing,
+        );
         for node in &self.nodes {
             _ = self.libvirt.qmp(self.domain, "blockdev-del", json!({ "node-name": node }));
         }

@@ -5,6 +5,7 @@ use std::io;
 use decant_vmm::blocks::FlowError;
 
 use super::machine::Failure;
+use crate::storage::nbd_server::ExportError;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SeedError {
@@ -16,10 +17,12 @@ pub(crate) enum SeedError {
     #[error("its QEMU cannot start an NBD server: {0}")]
     NoServer(String),
     #[error(
-        "its disk {0} has an I/O thread, and a QEMU before 8.2.3 can abort when such a disk is read \
-         by NBD"
+        "its disk {0} has an I/O thread, and a QEMU before {1} can abort or hang when such a disk is \
+         read by NBD"
     )]
-    IoThread(String),
+    IoThread(String, &'static str),
+    #[error(transparent)]
+    Export(#[from] ExportError),
     #[error("one of its disks has been resized")]
     Resized,
     #[error("a copy failed: {0}")]

@@ -5,7 +5,7 @@
 //! first pass     Record(a) ─ Map ─────────────────── Flush ─ Send
 //! later passes   Record(b) ─ List(a) ─ Drop(a) ───── Flush ─ Send      while they are large, and shrink
 //!
-//! into a move    StartMirror ─ Look ─ Hold ─ Look ─ List(b) ─ Drop(b) ─ Flush ─ Send ─ Look ─ Release
+//! into a move    StartMirror ─ Look ─ Hold ─ Look ─ List(b) ─ Drop(b) ─ Flush ─ Send ─ Rest ─ Look ─ Release
 //! or for later   Keep(b) ─ Drop(b)
 //! ```
 //!
@@ -19,6 +19,8 @@
 //!    pass could put older data over the mirror's.
 //! 4. The source's image is flushed between a list and its reads. Its qcow2 tables can then be stale only for
 //!    what the guest has written or discarded since.
+//!
+//! QEMU's exports [come and go](crate::storage::nbd_server) only before the mirror starts, or while it is held.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -61,6 +63,8 @@ pub(super) enum Step {
     /// Ask QEMU about the mirror.
     Look(Awaited),
     Hold,
+    /// Stop QEMU's NBD server.
+    Rest,
     Release,
     /// Leave the caller a bitmap that has all of this one's, and records on.
     Keep(Slot),
@@ -221,7 +225,7 @@ impl Machine {
             let [recording, held, still_held] =
                 [Awaited::Recording, Awaited::Held, Awaited::StillHeld].map(Step::Look);
             let pass = self.pass(&[Step::StartMirror, recording, Step::Hold, held], last);
-            self.plan([pass, vec![still_held, Step::Release]].concat());
+            self.plan([pass, vec![Step::Rest, still_held, Step::Release]].concat());
         } else {
             self.plan(vec![Step::Keep(last), Step::Drop(last)]);
         }

@@ -53,6 +53,9 @@ struct World {
     kept: Option<Bits>,
     job: Job,
     job_dirty: Bits,
+    is_serving: bool,
+    /// Whether an export was removed beside a job that ran.
+    has_hung: bool,
     /// What the mirror has read, and not yet written.
     mirrored: Option<(usize, Value)>,
     transfers: [Option<Transfer>; BLOCKS],
@@ -74,6 +77,8 @@ impl World {
             kept: None,
             job: Job::None,
             job_dirty: Bits::default(),
+            is_serving: true,
+            has_hung: false,
             mirrored: None,
             transfers: [None; BLOCKS],
             copy: [0; BLOCKS],
@@ -149,6 +154,8 @@ impl World {
         let Some(step) = self.machine.as_ref().and_then(Machine::step) else { return Vec::new() };
         let answered = |answer: Answer, change: &dyn Fn(&mut Self)| {
             self.with(|world| {
+                world.has_hung |= matches!(step, Step::List(_) | Step::Rest)
+                    && !matches!(world.job, Job::None | Job::Held);
                 change(world);
                 world.machine.take_if(|machine| machine.answer(answer).is_err());
             })
@@ -183,6 +190,7 @@ impl World {
                 vec![answered(Answer::Mirror(signs, Duration::ZERO), &|_| {})]
             }
             Step::Hold => done(&|world| world.job = Job::Pausing),
+            Step::Rest => done(&|world| world.is_serving = false),
             Step::Release => done(&|world| world.job = Job::Running),
             Step::Keep(slot) if bitmap(slot).is_none() => failed(),
             Step::Keep(slot) => done(&|world| world.kept = bitmap(slot)),
@@ -219,6 +227,8 @@ impl World {
             None
         } else if !(0..BLOCKS).all(is_accounted_for) {
             Some("a write is lost")
+        } else if self.has_hung || self.is_serving && self.job != Job::None {
+            Some("an export is removed beside a job")
         } else if self.bitmaps != [None; 2] {
             Some("a bitmap is left")
         } else {

@@ -27,7 +27,7 @@ use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::nbd::{Context, Pool};
-use crate::storage::nbd_server::aborts_in_io_threads;
+use crate::storage::nbd_server::{ExportError, aborts_in_io_threads, hangs_beside_jobs};
 
 /// How many of a disk's reads QEMU is given at once.
 const CONNECTIONS: usize = 8;
@@ -112,7 +112,7 @@ impl Seeding {
             return Err(SeedError::Busy);
         }
         tap::sweep(&mut monitor, (domain, qemu))?;
-        check_readable(&mut monitor, domain, disks)?;
+        check_readable(&mut monitor, domain, disks, is_under_job)?;
         let drives = monitor.qmp(domain, "query-block", json!({}))?;
         let node_of = |Disk { alias, .. }: &Disk| {
             let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, alias))?;
@@ -195,6 +195,7 @@ impl Seeding {
                 (Step::Hold | Step::Release, End::Mirror(mirror)) => {
                     tap.session().and_then(|_session| mirror.set_held(step == Step::Hold))?;
                 }
+                (Step::Rest, _) => tap.rest()?,
                 (Step::Look(_), End::Mirror(mirror)) => {
                     let signs = tap.session().and_then(|_session| mirror.look())?;
                     answer = Answer::Mirror(signs, looked_at.elapsed().min(MAX_GAP));
@@ -279,7 +280,8 @@ impl Drop for Seeding {
         let _turn = TURNS.lock(self.domain.uuid);
         // Whoever has ended it has swept, and another seeding may have begun since.
         if active(&self.domain).is_some_and(|tap| Arc::ptr_eq(&tap, &self.tap))
-            && let Err(error) = end_in_turn(&self.libvirt, (&self.domain, &self.qemu))
+            && let Err(error) =
+                unless_deferred(end_in_turn(&self.libvirt, (&self.domain, &self.qemu)))
         {
             tracing::warn!(vm = self.domain.name, %error, "cannot clear up after a seeding yet");
         }
@@ -297,10 +299,14 @@ pub(crate) fn check_readable(
     monitor: &mut Connection,
     domain: &Domain,
     disks: &[Disk],
+    is_under_job: bool,
 ) -> Result<(), SeedError> {
     match disks.iter().find(|disk| disk.io_thread.is_some()) {
+        Some(disk) if !is_under_job && hangs_beside_jobs(monitor, domain)? => {
+            Err(SeedError::IoThread(disk.target.clone(), "10.1"))
+        }
         Some(disk) if aborts_in_io_threads(monitor, domain)? => {
-            Err(SeedError::IoThread(disk.target.clone()))
+            Err(SeedError::IoThread(disk.target.clone(), "8.2.3"))
         }
         _ => Ok(()),
     }
@@ -360,6 +366,17 @@ fn active(domain: &Domain) -> Option<Arc<Tap>> {
     ACTIVE.lock().get(&domain.uuid)?.upgrade()
 }
 
+/// Keeps any seeding that this process has of the domain from asking more of QEMU. A sweep must follow.
+pub(crate) fn stop(domain: &Domain) {
+    let _turn = TURNS.lock(domain.uuid);
+    stop_in_turn(domain);
+}
+
+fn stop_in_turn(domain: &Domain) {
+    active(domain).inspect(|tap| tap.end());
+    ACTIVE.lock().remove(&domain.uuid);
+}
+
 /// Ends any seeding that this process has of the domain, and removes what any has left in its QEMU.
 pub(crate) fn end(libvirt: &Libvirt, (domain, qemu): (&Domain, &Process)) -> Result<(), SeedError> {
     let _turn = TURNS.lock(domain.uuid);
@@ -367,8 +384,7 @@ pub(crate) fn end(libvirt: &Libvirt, (domain, qemu): (&Domain, &Process)) -> Res
 }
 
 fn end_in_turn(libvirt: &Libvirt, (domain, qemu): (&Domain, &Process)) -> Result<(), SeedError> {
-    active(domain).inspect(|tap| tap.end());
-    ACTIVE.lock().remove(&domain.uuid);
+    stop_in_turn(domain);
     match qemu.is_alive() && tap::is_marked(qemu) {
         true => tap::sweep(&mut libvirt.connect()?, (domain, qemu)),
         false => Ok(()),
@@ -384,5 +400,13 @@ pub(crate) fn sweep_if_orphaned(
         return Ok(());
     }
     let _turn = TURNS.lock(domain.uuid);
-    active(domain).map_or_else(|| tap::sweep(monitor, (domain, qemu)), |_| Ok(()))
+    unless_deferred(active(domain).map_or_else(|| tap::sweep(monitor, (domain, qemu)), |_| Ok(())))
+}
+
+/// A sweep that waits for a block job is no failure: the move's end or a later survey repeats it.
+fn unless_deferred(swept: Result<(), SeedError>) -> Result<(), SeedError> {
+    match swept {
+        Err(SeedError::Export(ExportError::JobRuns(_))) => Ok(()),
+        swept => swept,
+    }
 }

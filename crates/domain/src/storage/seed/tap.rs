@@ -20,7 +20,7 @@ use super::error::SeedError;
 use super::machine::Slot;
 use crate::carrier::sockets::{connect_to, private_directory};
 use crate::storage::nbd::{Client, Context};
-use crate::storage::nbd_server;
+use crate::storage::nbd_server::{self, Beside};
 
 const MARKER: &str = "decant-seeding";
 
@@ -120,6 +120,7 @@ impl Tap {
         let (node, id) = (&self.nodes[disk], format!("decant-seed-{:08x}", rand::random::<u32>()));
         let mut session = self.session()?;
         self.serve(&mut session)?;
+        nbd_server::check_quiet(&mut session.monitor, &self.domain, Beside::HeldMirror)?;
         self.add(&mut session, node, COPY, true)?;
         let merge = json!({ "node": node.name, "target": COPY, "bitmaps": [bitmap] });
         self.qmp(&mut session, "block-dirty-bitmap-merge", merge)?;
@@ -132,7 +133,7 @@ impl Tap {
         let dirty = client.extents(context, 0..node.bytes, usize::MAX)?;
         drop(client);
         let mut session = self.session()?;
-        self.qmp(&mut session, "block-export-del", json!({ "id": id, "mode": "hard" }))?;
+        nbd_server::remove_export(&mut session.monitor, (&self.domain, &id), Beside::HeldMirror)?;
         remove_bitmap(&mut session.monitor, &self.domain, &node.name, COPY)?;
         Ok(dirty)
     }
@@ -146,10 +147,13 @@ impl Tap {
     }
 
     /// Stops the server until it is next needed. Its exports keep the disks from being resized or detached.
+    /// Beside a job that runs, this fails, and the server goes on.
     pub fn rest(&self) -> Result<(), SeedError> {
         let mut session = self.session()?;
-        if std::mem::take(&mut session.is_serving) {
-            nbd_server::stop(&mut session.monitor, &self.domain, &self.directory.join(SOCKET))?;
+        if session.is_serving {
+            let socket = self.directory.join(SOCKET);
+            nbd_server::stop(&mut session.monitor, (&self.domain, &socket), Beside::HeldMirror)?;
+            session.is_serving = false;
         }
         Ok(())
     }
@@ -175,6 +179,7 @@ impl Tap {
         if session.is_serving {
             return Ok(());
         }
+        nbd_server::check_quiet(&mut session.monitor, &self.domain, Beside::HeldMirror)?;
         self.mark()?;
         let address = json!({ "type": "unix", "data": { "path": self.directory.join(SOCKET) } });
         let server = json!({ "addr": address, "max-connections": 0 });
@@ -238,7 +243,8 @@ pub(super) fn is_marked(qemu: &Process) -> bool {
     private_directory(qemu).is_ok_and(|directory| directory.join(MARKER).exists())
 }
 
-/// Removes whatever a seeding has left. It may be repeated, and several processes may do it at once.
+/// Removes whatever a seeding has left. It may be repeated, and several processes may do it at once. A server
+/// stays until the last block job has ended.
 pub(super) fn sweep(
     monitor: &mut Connection,
     (domain, qemu): (&Domain, &Process),
@@ -249,7 +255,7 @@ pub(super) fn sweep(
         nodes => nodes?,
     };
     if nbd_server::is_at(&directory.join(SOCKET)) {
-        nbd_server::stop(monitor, domain, &directory.join(SOCKET))?;
+        nbd_server::stop(monitor, (domain, &directory.join(SOCKET)), Beside::Nothing)?;
     }
     for node in nodes.lines() {
         for name in [Slot::A.name(), Slot::B.name(), COPY] {

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use decant_vmm::blocks::{DiskReader, DiskWriter};
@@ -204,4 +205,30 @@ fn a_writer_shares_an_image_with_qemu_and_keeps_off_its_file_under_a_mirror() {
     assert!(home.contents("copy") == expected);
     drop(server);
     home.run("qemu-img check copy");
+}
+
+/// The zeros' request is kept from its connection, and so in flight, until the others have had their chance.
+#[test]
+fn a_writer_gives_qemu_no_data_for_a_cluster_whose_zeros_are_in_flight() {
+    let home = Home::new(&format!("qemu-img create -f qcow2 copy {BYTES}"));
+    let (server, (dialled, dials)) = (home.serve("copy"), mpsc::channel());
+    let socket = server.1.clone();
+    let pool = Pool::new(3, move || {
+        let (release, released) = mpsc::channel::<()>();
+        _ = (dialled.send(release), released.recv());
+        Client::open(UnixStream::connect(&socket)?, "", None)
+    });
+    let writer = Writer::open(BYTES, None, Some(pool), None).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| writer.zero(32 * KIB..36 * KIB).unwrap());
+        let zeros = dials.recv().unwrap();
+        scope.spawn(|| writer.write(4 * MIB, &[1; 4096]).unwrap());
+        let elsewhere = dials.recv().unwrap();
+        scope.spawn(|| writer.write(0, &[1; 4096]).unwrap());
+        let is_split = dials.recv_timeout(Duration::from_millis(300)).is_ok();
+        drop((zeros, elsewhere, dials));
+        assert!(!is_split);
+    });
+    writer.flush().unwrap();
+    assert_eq!(home.contents("copy")[..4096], [1; 4096]);
 }

@@ -3,6 +3,9 @@
 //!
 //! The file gets a raw disk, and the clusters that a qcow2 image had when it was opened. QEMU is never asked
 //! about those, so it cannot free one. A mirror can, so from its start on all goes through QEMU.
+//!
+//! QEMU widens a zero write to a whole cluster, and may free that under a write to another part of it. So zeros
+//! have their clusters to themselves. See `journal/bug-split-cluster-corrupts-qcow2.md`.
 
 use std::fs::File;
 use std::io;
@@ -12,14 +15,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use decant_sabotage::Sabotage;
 use decant_vmm::Process;
 use decant_vmm::blocks::{DiskReader, DiskWriter};
-use parking_lot::RwLock;
+use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::direct::DirectFile;
 use super::tables::{Geometry, Place, Run, extend};
-use crate::storage::nbd::Pool;
+use crate::storage::nbd::{Client, Pool};
 
 /// An image that is more fragmented has the rest written by QEMU.
 const MAX_RUNS: usize = 1 << 20;
+
+/// No image has larger clusters.
+const MAX_CLUSTER_BYTES: u64 = 2 << 20;
 
 /// One disk's copy.
 pub(crate) struct Writer {
@@ -29,6 +35,9 @@ pub(crate) struct Writer {
     export: Option<Pool>,
     /// Whether QEMU has been given something since it last flushed.
     is_export_unflushed: AtomicBool,
+    /// What QEMU may touch for each change that it has been given, and has yet to answer.
+    in_flight: Mutex<Vec<Range<u64>>>,
+    answered: Condvar,
     /// The QEMU whose locks keep others out of the file.
     owner: Option<Process>,
 }
@@ -55,7 +64,9 @@ impl Writer {
         owner: Option<Process>,
     ) -> io::Result<Self> {
         let mapped = image.map(|(file, format)| Mapped::open(file, format, bytes)).transpose()?;
-        Ok(Self { bytes, mapped: mapped.into(), export, is_export_unflushed: false.into(), owner })
+        let (mapped, (is_export_unflushed, in_flight, answered)) =
+            (mapped.into(), Default::default());
+        Ok(Self { bytes, mapped, export, is_export_unflushed, in_flight, answered, owner })
     }
 
     /// For a raw copy whose guest must never run out of space.
@@ -69,6 +80,27 @@ impl Writer {
             return Ok(());
         }
         self.mapped.write().take().map_or(Ok(()), |mapped| mapped.file.flush())
+    }
+
+    /// Has QEMU change a `range`, once no other change may touch the same bytes.
+    fn change_by_qemu(
+        &self,
+        pool: &Pool,
+        (range, is_zeros): (Range<u64>, bool),
+        change: impl FnOnce(&mut Client) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let unit = if is_zeros { MAX_CLUSTER_BYTES } else { 1 };
+        let reach = range.start - range.start % unit..range.end.next_multiple_of(unit);
+        let overlaps = |other: &Range<u64>| other.start < reach.end && reach.start < other.end;
+        let mut in_flight = self.in_flight.lock();
+        self.answered.wait_while(&mut in_flight, |all| all.iter().any(overlaps));
+        in_flight.push(reach.clone());
+        drop(in_flight);
+        self.is_export_unflushed.store(true, Ordering::Relaxed);
+        let outcome = pool.lend(change);
+        self.in_flight.lock().retain(|other| *other != reach);
+        self.answered.notify_all();
+        outcome
     }
 
     /// Gives `visit` each part of a range, and that part's place within the range.
@@ -138,8 +170,10 @@ impl DiskWriter for Writer {
         self.split(offset..offset + data.len() as u64, |way, range, part| match way {
             Way::File(file, offset) => file.write(offset, &data[part]),
             Way::Qemu(pool) => {
-                self.is_export_unflushed.store(true, Ordering::Relaxed);
-                pool.lend(|client| client.write(range.start, &data[part]))
+                // A disk with `detect_zeroes` makes a zero write of such data.
+                let is_zeros = data[part.clone()].iter().all(|&byte| byte == 0);
+                let write = |client: &mut Client| client.write(range.start, &data[part]);
+                self.change_by_qemu(pool, (range.clone(), is_zeros), write)
             }
         })
     }
@@ -148,8 +182,7 @@ impl DiskWriter for Writer {
         self.split(range, |way, range, part| match way {
             Way::File(file, offset) => file.zero(offset..offset + part.len() as u64),
             Way::Qemu(pool) => {
-                self.is_export_unflushed.store(true, Ordering::Relaxed);
-                pool.lend(|client| client.zero(range))
+                self.change_by_qemu(pool, (range.clone(), true), |client| client.zero(range))
             }
         })
     }
