@@ -99,8 +99,9 @@ impl Authority {
         let pem = to_pem("CERTIFICATE", certificate);
         let path = self.dir.join(ISSUED);
         let issued = OpenOptions::new().append(true).create(true).open(&path);
+        // The file may have lost its last newline, and a reader skips an empty line.
         issued
-            .and_then(|mut file| file.write_all(pem.as_bytes()))
+            .and_then(|mut file| file.write_all(format!("\n{pem}").as_bytes()))
             .map_err(|cause| Error::Write { path, cause })?;
         Ok(principal)
     }
@@ -198,12 +199,18 @@ impl Authority {
         self.record_certificate(certificate.der()).map(|_| certificate.pem())
     }
 
-    /// Has a holder's directory show the certificate that its daemon has taken, and keep no key.
+    /// Has a holder's directory show the certificate that its daemon has taken, and keep no older key.
+    /// A daemon that reads its files in that very directory has put its new key there, and keeps it.
     pub fn note_renewal(&self, dir: &Path, certificate: &str) -> Result<(), Error> {
         if dir.join(CERT).exists() {
             self.record(dir)?;
         }
         self.write_trust_files(dir)?;
+        let renewed = CertificateDer::from_pem_slice(certificate.as_bytes())
+            .map_err(|cause| Error::unusable(&dir.join(CERT), cause))?;
+        if credentials::has_key_for(&renewed, dir) {
+            return write(dir, CERT, certificate, PUBLIC);
+        }
         // The key goes first: with the new certificate, it would make a pair that no daemon can load.
         let path = dir.join(KEY);
         match fs::remove_file(&path) {
@@ -244,8 +251,13 @@ fn create(dir: &Path, predecessors: &str) -> Result<(), Error> {
     let key = new_key()?;
     let own = authority_params().self_signed(&key)?.pem();
     // The key comes last. Until then the old one signs, and its certificate is still trusted.
-    write(dir, CA, &format!("{predecessors}{own}"), PUBLIC)?;
+    write(dir, CA, &format!("{predecessors}{}{own}", line_end(predecessors)), PUBLIC)?;
     write(dir, CA_KEY, &key.serialize_pem(), SECRET)
+}
+
+/// What a text lacks before another PEM block may follow. A store of secrets often drops the last newline.
+fn line_end(text: &str) -> &'static str {
+    if text.is_empty() || text.ends_with('\n') { "" } else { "\n" }
 }
 
 /// P-256 is as strong as the cipher. With P-384, rcgen's default, signatures would take half the CPU time

@@ -127,6 +127,11 @@ fn key_for(
     next_key_for(certificate, dir).map_or_else(|| read(&dir.join(KEY)), Ok)
 }
 
+/// Whether a directory has the key for a certificate.
+pub fn has_key_for(certificate: &CertificateDer<'static>, dir: &Path) -> bool {
+    key_for(certificate, dir).is_ok_and(|key| fits(certificate, &key))
+}
+
 /// The key of a renewal, if that certificate is for it.
 pub fn next_key_for(
     certificate: &CertificateDer<'static>,

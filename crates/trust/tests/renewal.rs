@@ -63,3 +63,37 @@ fn a_certificate_that_would_cut_the_host_off_is_refused() {
     assert!(matches!(identity.complete_renewal("nonsense"), Err(Error::NotAskedFor)));
     assert!(!is_renewed(&dir));
 }
+
+#[test]
+fn a_daemon_that_reads_the_authoritys_directory_keeps_its_new_key() {
+    let (_root, authority, dir) = site();
+    let identity = Identity::load(&dir).unwrap();
+    let certificate = authority.certify(&host("a"), &identity.begin_renewal().unwrap()).unwrap();
+    identity.complete_renewal(&certificate).unwrap();
+    authority.note_renewal(&dir, &certificate).unwrap();
+    assert!(is_renewed(&dir));
+}
+
+#[test]
+fn the_authoritys_copy_of_an_older_key_is_removed() {
+    let (root, authority, dir) = site();
+    let copy = root.path().join("copy");
+    authority.issue(&host("a"), &copy).unwrap();
+    let key = Identity::load(&dir).unwrap().begin_renewal().unwrap();
+    authority.note_renewal(&copy, &authority.certify(&host("a"), &key).unwrap()).unwrap();
+    assert!(!copy.join("key.pem").exists());
+}
+
+#[test]
+fn files_that_have_lost_their_last_newline_keep_every_certificate() {
+    let (root, _, dir) = site();
+    for name in ["ca.pem", "issued.pem"] {
+        let path = root.path().join(name);
+        fs::write(&path, fs::read_to_string(&path).unwrap().trim_end()).unwrap();
+    }
+    let (authority, other) = (Authority::replace(root.path()).unwrap(), root.path().join("b"));
+    authority.issue(&host("b"), &other).unwrap();
+    authority.write_trust_files(&dir).unwrap();
+    assert!(is_renewed(&other) && !is_renewed(&dir));
+    assert_eq!(authority.revoke(&[host("a"), host("b")], &[]).unwrap().count(), 2);
+}
