@@ -122,9 +122,24 @@ fn unusual(parameters: Parameters) -> Labels {
 }
 
 pub fn parse_selector(text: &str) -> Result<Labels, &'static str> {
-    let pair = |it: &str| it.split_once('=').map(|(key, value)| (key.into(), value.into()));
-    text.split(',')
-        .map(pair)
-        .collect::<Option<_>>()
-        .ok_or("give KEY=VALUE, with commas between several")
+    let mut labels = Labels::new();
+    for pair in text.split(',') {
+        let (key, value) =
+            pair.split_once('=').ok_or("give KEY=VALUE, with commas between several")?;
+        if labels.insert(key.into(), value.into()).is_some_and(|earlier| earlier != value) {
+            return Err("a host must match every pair, so give each key only once");
+        }
+    }
+    Ok(labels)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_selector_cannot_give_a_key_two_values() {
+        assert!(parse_selector("rack=r1,rack=r2").is_err());
+        assert_eq!(parse_selector("rack=r1,pool=web,rack=r1").unwrap().len(), 2);
+    }
 }
