@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use decant_domain::{Libvirt, STATUS_DIR};
 use parking_lot::Mutex;
 
-use self::served_storage::Client;
+use self::served_storage::Offer;
 use crate::config::Config;
 use crate::owner::Owner;
 use crate::processes::{Image, descriptors};
@@ -73,7 +73,7 @@ pub struct Strangers {
     /// Since when libvirtd's answers have left out each domain that has a QEMU.
     forgotten: Mutex<BTreeMap<String, Instant>>,
     processes: Mutex<Processes>,
-    storage_client: Mutex<Option<Client>>,
+    served_storage: Mutex<Option<Offer>>,
 }
 
 /// The last look at the processes that run a guest.
@@ -126,7 +126,7 @@ impl Strangers {
             answered,
             forgotten: Mutex::default(),
             processes,
-            storage_client: None.into(),
+            served_storage: None.into(),
         };
         // The first report must not miss a guest.
         this.look_at_processes();
@@ -239,26 +239,30 @@ impl Strangers {
     /// Why a reboot would harm the guests of another host. That is no [`Doubt`], which would keep any
     /// VM of the fleet from being started.
     pub fn drain_blocker(&self) -> Option<String> {
-        self.storage_client.lock().as_ref().map(|Client { protocol, address, .. }| {
+        self.served_storage.lock().as_ref().map(|Offer { protocol, server, client }| {
+            let to_whom = match client {
+                Some(address) => format!("to {address}, whose guests would"),
+                None => format!("at {server}, and idle guests of other hosts could"),
+            };
             format!(
-                "it serves {protocol} to {address}, whose guests would lose that storage; move it \
-                 elsewhere, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
+                "it serves {protocol} {to_whom} lose that storage; move it elsewhere, stop that \
+                 server, or put `{STORAGE_CLIENTS}` under `ignored_guests` if a reboot may stop it"
             )
         })
     }
 
     /// Brings [`Self::drain_blocker`] up to date.
     pub fn look_at_storage_clients(&self) {
-        *self.storage_client.lock() = self.find_storage_client();
+        *self.served_storage.lock() = self.find_served_storage();
     }
 
     /// An address in `vouched_servers` fails over.
-    fn find_storage_client(&self) -> Option<Client> {
+    fn find_served_storage(&self) -> Option<Offer> {
         if self.ignored.iter().any(|it| it == STORAGE_CLIENTS) {
             return None;
         }
         let is_vouched = |server| self.libvirt.as_ref().is_some_and(|it| it.fails_over(server));
-        served_storage::clients(&self.proc).into_iter().find(|it| !is_vouched(it.server))
+        served_storage::offers(&self.proc).into_iter().find(|offer| !is_vouched(offer.server))
     }
 
     /// The pid and the name of each process that runs a guest, but for libvirt's and those with a record.
