@@ -12,6 +12,8 @@ TRIAL=/etc/decant/kernel-trial
 TIMER=/run/decant-trial
 # Its name comes early, so that a site's own settings win.
 WATCHDOG_SETTINGS=/etc/systemd/system.conf.d/00-decant-trial.conf
+# Where those settings stay until the next boot, for a watchdog that cannot be stopped.
+FEEDING_SETTINGS=/run/systemd/system.conf.d/${WATCHDOG_SETTINGS##*/}
 GRUB_SETTINGS=/etc/default/grub.d/zz-decant.cfg
 GRUB_MENU=/boot/grub/grub.cfg
 
@@ -26,6 +28,22 @@ fail() {
 has() { command -v "$1" >/dev/null; }
 
 is_stopping() { [ "$(systemctl is-system-running)" = stopping ]; }
+
+# Whether closing the watchdog that systemd uses is known to stop it.
+can_stop_watchdog() {
+    local flags
+    [ -e /dev/watchdog ] || return 0
+    flags=$(cat /sys/class/watchdog/watchdog0/nowayout /sys/module/ipmi_watchdog/parameters/nowayout 2>/dev/null) || true
+    [[ $flags = *[0N]* && $flags != *[1Y]* ]]
+}
+
+# Whether that watchdog runs with nobody to feed it, and so will reset the host.
+is_watchdog_abandoned() {
+    [ "$(cat /sys/class/watchdog/watchdog0/state 2>/dev/null)" = active ] &&
+        [ -z "$(find /proc/[0-9]*/fd -lname '/dev/watchdog*' -print -quit 2>/dev/null)" ]
+}
+
+has_guests() { compgen -G '/run/libvirt/qemu/*.xml' >/dev/null || systemctl --quiet is-active decant-hold-reboot.service; }
 
 initrd_of() {
     for file in "/boot/initrd.img-$1" "/boot/initramfs-$1.img"; do

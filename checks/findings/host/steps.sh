@@ -1,5 +1,5 @@
 #!/bin/bash
-# usage: steps.sh apt|upgrade|dnf|trial|raid
+# usage: steps.sh apt|upgrade|dnf|trial|watchdog|guest|raid
 # The package's steps, on a throwaway copy of this machine with no /sys. apt and dpkg are real, and know only packages that are made here.
 # GRUB, dnf, kexec and systemd are stand-ins that take notes. `make kexec` has the real ones.
 # shellcheck disable=SC1003,SC2015 # `bug` is meant for whichever part of a line fails.
@@ -10,7 +10,7 @@ steps=$(realpath "$(dirname "$0")/../../../packaging/steps") R=/run/root OLD=6.1
 mount -t tmpfs tmpfs /run && mkdir /run/{upper,work,root} && mount -t overlay -o lowerdir=/,upperdir=/run/upper,workdir=/run/work overlay $R ||
     broken "cannot mount"
 mkdir -p $R/{steps,stand-ins,repo,etc/decant,dpkg/{info,updates}} && cp "$steps"/* $R/steps
-for it in boot run dev etc/apt etc/default etc/systemd var/lib/apt var/cache/apt usr/lib/modules; do
+for it in boot run dev sys etc/apt etc/default etc/systemd var/lib/apt var/cache/apt usr/lib/modules; do
     mkdir -p $R/$it; mount -t tmpfs tmpfs $R/$it || broken "cannot mount $it"
 done
 touch $R/{calls,said,dpkg/status,dev/null,etc/default/grub}; mount --bind /dev/null $R/dev/null; mount -t proc proc $R/proc; ln -s /proc/self/fd $R/dev/fd
@@ -101,6 +101,30 @@ trial)
     default_is "$(entry $OLD)" || bug "a crash under the first guests would boot the same kernel"
     step trial keep; default_is 0 || bug "the pin outlasts the trial"
     boots $OLD; step trial keep; default_is "$(entry $OLD)" || bug "a way back to an older kernel is not kept" ;;
+watchdog)
+    # The stand-in for systemd has the watchdog open while a setting names it. Closing it stops it only if it `obeys`.
+    dog=$R/sys/class/watchdog/watchdog0; mkdir -p $dog; touch $R/dev/watchdog; stand_in modprobe; rm $R/stand-ins/find; stand_in find 'cat /holder'
+    # shellcheck disable=SC2016
+    stand_in systemctl 'case $* in *is-active*) exit 3 ;; daemon-reload)
+        if [ ! -e /deaf ] && grep -rqs "^RuntimeWatchdogSec=1" /etc/systemd /run/systemd; then echo systemd >/holder; exit; fi
+        : >/holder; [ ! -e /obeys ] || echo inactive >/sys/class/watchdog/watchdog0/state ;; esac'
+    step install || broken "$(cat $R/said)"
+    try() { boots $OLD; step kexec || broken "$(cat $R/said)"; boots $NEW; step trial begin; echo active >$dog/state; echo "$1" >$dog/nowayout; }
+    for nowayout in 1 0; do
+        try $nowayout; step confirm && [ -s $R/holder ] || bug "nothing feeds a watchdog that has not stopped, with nowayout=$nowayout"
+        [ -z "$(find $R/etc/systemd -type f)" ] || bug "the next boot would start the watchdog too"
+    done
+    touch $R/obeys; try 0; step confirm && [ ! -s $R/holder ] || bug "a watchdog that can be stopped is not"
+    rm $R/obeys; touch $R/deaf; try 1; ! step confirm || bug "a host is confirmed, and its watchdog is about to reset it" ;;
+guest)
+    step install && step kexec || broken "$(cat $R/said)"; boots $NEW; step trial begin
+    mkdir $R/run/libvirt/qemu; touch $R/run/libvirt/qemu/web.xml
+    # The guest leaves in the timer's third sleep. The first is the trial's own time.
+    rm $R/stand-ins/sleep
+    # shellcheck disable=SC2016
+    stand_in sleep '[ "$(grep -c ^sleep /calls)" != 3 ] || rm /run/libvirt/qemu/web.xml'
+    step trial wait; [ ! -e $R/run/libvirt/qemu/web.xml ] || bug "the trial's timer reboots the host under a guest"
+    has_called 'systemctl reboot' || bug "a kernel that is not confirmed stays" ;;
 raid)
     step install || broken "$(cat $R/said)"; printf '%s\n' diskfilter mdraid1x >$R/abstraction
     ! step reboot && ! has_called 'systemctl reboot' || bug "a kernel that has failed is tried with no way back"
