@@ -645,3 +645,14 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Disabling a dead compute service passed for its heartbeat](bug-write-passes-for-a-heartbeat.md).
 - [A move did not end if its definition could not be synced](bug-unsynced-definition-hangs-the-move.md).
 - [A record that was all but full left the guest paused on both hosts](bug-full-record-leaves-the-guest-paused.md).
+- [A watchdog that could not be stopped reset a patched host under its guests](bug-watchdog-left-armed.md).
+- [A host that had forgotten its trial took guests, and its timer killed them](bug-trial-is-forgotten.md).
+- [A cordoned canary passed with no guest, and a bad kernel cost 15 of 28 VMs](bug-canary-passes-empty.md).
+- [The rollout after an abort trusted the unproven canary](bug-aborted-canary-is-trusted.md).
+- [Four seconds of silence failed a healthy canary](bug-silence-fails-a-canary.md).
+- [A silent host on its old kernel was skipped as patched](bug-silent-host-is-skipped.md).
+- [Guests died or stopped on a patched host, and the rollout exited with 0](bug-harm-on-trial-uncounted.md).
+- [A host that served an idle guest's disk was called drained](bug-idle-client-loses-its-server.md).
+- [An online renewal deleted the only key of an agent](bug-renewal-deletes-the-key.md).
+- [A rotation lost the new authority if `ca.pem` had no last newline](bug-rotation-glues-authorities.md).
+- [A selector that named a key twice kept only the last](bug-selector-keeps-the-last.md).

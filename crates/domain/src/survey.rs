@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use decant_api::{DomainSettings, MigrationEngine, Veto};
+use decant_api::{DomainSettings, MigrationEngine, Veto, Vm};
 use decant_libvirt::{
     Connection, Domain, DomainXml, Error, LongJob, PauseReason, State, Uuid, XmlView, flags,
 };
@@ -204,9 +204,8 @@ impl Survey {
                 Activity::Incoming
             }
             // libvirt gives a tenant's suspend this reason too, once a move's job is open.
-            State::Paused(PauseReason::Migration) => Activity::Stopped(
-                "it was paused during a migration, by libvirt or by `virsh suspend`",
-            ),
+            State::Paused(PauseReason::Migration) => Activity::Stopped(Vm::PAUSED_IN_A_MOVE),
+            State::Paused(PauseReason::Saving) => Activity::Stopped(Vm::BEING_SAVED),
             State::Paused(PauseReason::IoError) => Activity::Stopped(
                 "a disk request has failed; mend its storage, then say `virsh resume`",
             ),
@@ -214,7 +213,7 @@ impl Survey {
             State::Paused(_) => Activity::Stopped(
                 "libvirt has paused it; see `virsh domstate --reason`, and `virsh resume`",
             ),
-            State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
+            State::Asleep => Activity::Stopped(Vm::ASLEEP),
             State::Crashed | State::ShuttingDown => {
                 Activity::Stopped("it has crashed or shut down; see `virsh destroy`")
             }

@@ -142,6 +142,8 @@ pub enum PauseReason {
     Migration,
     /// A disk request failed.
     IoError,
+    /// libvirt is writing the guest's memory to a file, for a save, a dump or a snapshot.
+    Saving,
     /// QEMU is being started.
     StartingUp,
     /// libvirt failed to resume the domain.
@@ -157,6 +159,7 @@ impl State {
             (3, 1) => Self::Paused(PauseReason::User),
             (3, 2) => Self::Paused(PauseReason::Migration),
             (3, 5) => Self::Paused(PauseReason::IoError),
+            (3, 3 | 4 | 9) => Self::Paused(PauseReason::Saving),
             (3, 11) => Self::Paused(PauseReason::StartingUp),
             (3, 14) => Self::Paused(PauseReason::ApiError),
             (3, reason) => Self::Paused(PauseReason::Other(reason)),

@@ -2,8 +2,8 @@
 //!
 //! A check changes nothing, so unlike the other hooks it has no record, and any leader may repeat it.
 
-use decant_api::ProblemKind;
 use decant_api::agent::FailedCheck;
+use decant_api::{FailureKind, ProblemKind};
 
 use super::brief_hook::{self, HookError};
 use super::leader::Leader;
@@ -21,6 +21,15 @@ pub(super) enum CheckError {
     Hook(#[from] HookError),
     #[error(transparent)]
     Fleet(#[from] state::Error),
+}
+
+impl CheckError {
+    pub(super) fn kind(&self) -> FailureKind {
+        match self {
+            Self::Agent(decant_http::Error::Unanswered { .. }) => FailureKind::PeerLost,
+            _ => FailureKind::Host,
+        }
+    }
 }
 
 impl Leader {

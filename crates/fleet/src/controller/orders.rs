@@ -56,7 +56,7 @@ impl Leader {
                 let failure = Box::pin(self.check(host, doctor, hook)).await.err().map(|error| {
                     let message = error.to_string();
                     tracing::warn!(host, cause = ?message, "a patched host failed a check");
-                    Failure { kind: FailureKind::Host, vm_outcome: VmOutcome::Stayed, message }
+                    Failure { kind: error.kind(), vm_outcome: VmOutcome::Stayed, message }
                 });
                 self.refresh(host).await;
                 self.update(|fleet| fleet.finished(&order, failure));

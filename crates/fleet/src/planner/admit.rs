@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::capacity::{CapacityTable, Fit, VmToPlace};
 use super::ceilings::CEILING_PERCENTS;
 use super::generations::Reach;
-use super::snapshot::{Limits, Patch};
+use super::snapshot::{Host, Limits, Patch};
 use super::suitability::Strictness;
 
 /// What it may take to empty a host. Every host is tried at one cost before any at the next.
@@ -137,7 +137,23 @@ impl<'a> CapacityTable<'a> {
         if limits.max_unavailable == 0 {
             return Vec::new();
         }
+        if limits.picks_canaries {
+            // A host that stays cordoned would get no guests to prove its patch.
+            let hosts = &self.snapshot.hosts;
+            let is_open = |host: usize| hosts[host].is_open();
+            let admitted = self.admit_among(limits, is_open);
+            let is_on_its_way =
+                |host: &Host| host.patch == Patch::Due && host.is_open() && host.awaits_install;
+            if !admitted.is_empty() || hosts.iter().any(is_on_its_way) {
+                return admitted;
+            }
+        }
+        self.admit_among(limits, |_| true)
+    }
+
+    fn admit_among(&mut self, limits: Limits, is_meant: impl Fn(usize) -> bool) -> Vec<usize> {
         let mut admission = self.begin_admission(limits);
+        admission.ready.retain(|&host| is_meant(host));
         if limits.follows_itinerary {
             self.admit_by_itinerary(&mut admission);
             // An itinerary never stops a rollout that could go on without it.

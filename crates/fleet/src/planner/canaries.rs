@@ -1,7 +1,7 @@
 //! Chooses the few VMs under which a canary is judged.
 
 use super::capacity::{CapacityTable, VmToPlace};
-use super::snapshot::{Patch, Trust};
+use super::snapshot::{Host, Patch, Service, Trust};
 use super::suitability::Strictness;
 
 /// A bad kernel costs no more VMs than this on each canary,
@@ -10,6 +10,12 @@ const MAX_GUESTS: usize = 3;
 const VMS_PER_GUEST: usize = 4;
 /// The smallest of so many VMs are chosen.
 const SHORTLIST: usize = 256;
+
+/// Whether a canary may get VMs of this host. Those of a cordoned host that is due must move anyway.
+fn can_lend(host: &Host) -> bool {
+    host.is_open()
+        || host.patch == Patch::Due && host.reachable && host.service == Service::Cordoned
+}
 
 impl<'a> CapacityTable<'a> {
     /// Reserves the smallest running VMs that suit it for each canary that has none. They come from hosts
@@ -21,7 +27,7 @@ impl<'a> CapacityTable<'a> {
         for canary in (0..hosts.len()).filter(is_idle) {
             let sources = |patch| {
                 (0..hosts.len())
-                    .filter(move |&host| hosts[host].patch == patch && hosts[host].is_open())
+                    .filter(move |&host| hosts[host].patch == patch && can_lend(&hosts[host]))
             };
             let is_planned = |table: &Self, subject: &VmToPlace| {
                 table.planned_destination(subject.source(), subject.vm) == Some(canary)

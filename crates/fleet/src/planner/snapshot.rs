@@ -58,6 +58,8 @@ pub struct Limits {
     pub max_vcpu_percent: Option<u32>,
     /// How many hosts the operator wants out at once, if they have said.
     pub wanted_out: Option<usize>,
+    /// Whether the hosts that are taken out now become canaries.
+    pub picks_canaries: bool,
     /// Whether a canary that has no VM may be sent some.
     pub loads_canaries: bool,
     /// How many more hosts that are [`Trust::Untried`] may get their first VMs.

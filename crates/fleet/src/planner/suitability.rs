@@ -23,7 +23,9 @@ pub(super) enum Unsuitable<'a> {
     Unreachable,
     #[error("is cordoned (`decant host uncordon` opens it)")]
     Cordoned,
-    #[error("is a canary, and gets only a few VMs while it is judged")]
+    #[error(
+        "is a canary, and gets only a few VMs until a rollout has proven its patch under guests"
+    )]
     Canary,
     #[error("has `{0}` pinned to processor {1} already")]
     PinnedProcessor(&'a str, &'a str),

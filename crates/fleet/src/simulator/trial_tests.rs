@@ -226,3 +226,79 @@ fn a_canary_is_sent_no_suspended_domain() {
     simulator.handovers(9);
     assert_eq!(Vec::from_iter(simulator.copies_on("a").iter().map(|vm| &*vm.spec.name)), ["b1"]);
 }
+
+/// As [`small_fleet`], with an empty host `a` before the others. No rollout has begun.
+fn with_a_spare_host() -> FleetSimulator<'static> {
+    let full = (14, &[1, 2, 3, 4][..]);
+    at_rest(fleet(&[(14, &[]), full, full, full, full, (14, &[1])]))
+}
+
+impl FleetSimulator<'_> {
+    fn roll_hosts(&mut self, hosts: &[&str]) {
+        let hosts = hosts.iter().map(|&name| name.into()).collect();
+        let request = StartRollout { hosts, policy: one_canary() };
+        self.fleet.start_rollout(request, self.now_ms()).unwrap();
+    }
+}
+
+#[test]
+fn a_cordoned_host_is_not_the_canary() {
+    let mut simulator = with_a_spare_host();
+    simulator.fleet.cordon("a").unwrap();
+    simulator.roll_hosts(&[]);
+    assert_ne!(simulator.patch_canary(), "a");
+}
+
+#[test]
+fn a_canary_that_passes_empty_proves_nothing_about_guests() {
+    let mut simulator = with_a_spare_host();
+    simulator.roll_hosts(&[]);
+    assert_eq!((0..99).find_map(|_| simulator.handovers(1).pop()).unwrap(), "a");
+    simulator.patch("a");
+    simulator.fleet.cordon("a").unwrap();
+    let (crashes, deaths) = simulator.play_with_crashes(|_| true);
+    assert_eq!((crashes, deaths), (1, 3));
+}
+
+#[test]
+fn a_canary_that_has_passed_empty_is_judged_again_by_the_next_rollout() {
+    let mut simulator = with_a_spare_host();
+    simulator.fleet.cordon("a").unwrap();
+    simulator.roll_hosts(&["a"]);
+    simulator.play_with_crashes(|_| false);
+    assert_eq!(simulator.state(), State::Finished);
+    simulator.fleet.uncordon("a").unwrap();
+    simulator.roll_hosts(&["b", "c"]);
+    assert_eq!((simulator.handovers(30), simulator.running_on("a")), (vec![], 3));
+    simulator.play_with_crashes(|_| false);
+    assert_eq!(simulator.state(), State::Finished);
+}
+
+#[test]
+fn an_aborted_rollouts_canary_stays_one_until_it_is_proven_or_vouched_for() {
+    let aborted = || {
+        let mut simulator = with_a_spare_host();
+        simulator.roll_hosts(&[]);
+        assert_eq!(simulator.patch_canary(), "a");
+        simulator.handovers(9);
+        simulator.fleet.abort_rollout(simulator.now_ms()).unwrap();
+        simulator
+    };
+    let mut simulator = aborted();
+    simulator.roll_hosts(&["b", "c", "d"]);
+    assert_eq!((simulator.handovers(30), simulator.running_on("a")), (vec![], 3));
+    simulator.power_off("a");
+    simulator.handovers(100);
+    assert_eq!(simulator.members()[0].turn.vms_at_failure.len(), 3);
+
+    for is_vouched in [false, true] {
+        let mut simulator = aborted();
+        if is_vouched {
+            simulator.fleet.uncordon("a").unwrap();
+        }
+        ["c", "d", "e", "f"].iter().for_each(|host| simulator.fleet.cordon(host).unwrap());
+        simulator.fleet.drain("b").unwrap();
+        simulator.handovers(30);
+        assert_eq!(simulator.running_on("a") > 3, is_vouched);
+    }
+}

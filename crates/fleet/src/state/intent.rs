@@ -473,6 +473,13 @@ pub struct HostIntent {
     /// While the host is handed over to its own steps: the latest order to reboot, until that has had its effect.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reboot_order: Option<super::RebootOrder>,
+    /// Set from an order to reboot until the host has reported a `confirm` that came after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordered_trial: Option<super::OrderedTrial>,
+    /// The host was patched as a canary, and no host has carried guests on its kernel for long enough.
+    /// This outlives the rollout.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untried_canary: bool,
     /// The host's drain may shut down the domains that cannot move.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_shut_down: bool,
@@ -536,6 +543,8 @@ impl HostIntent {
             closed_by_old_store: false,
             install_run: None,
             reboot_order: None,
+            ordered_trial: None,
+            is_untried_canary: false,
             may_shut_down: false,
             to_restart: BTreeMap::new(),
             has_outdated_restarts: false,
@@ -559,6 +568,7 @@ impl HostIntent {
         self.has_bad_patch |= handed_over_ms.is_some()
             || is_canary && (installed_ms.is_some() || self.install_run.is_some());
         self.cordoned_by_failure |= !self.cordoned;
+        self.is_untried_canary = false;
         (self.reboot_order, self.turn.stays_in_service) = (None, false);
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }

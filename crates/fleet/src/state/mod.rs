@@ -47,7 +47,7 @@ use jobs::rollout::archive::Archive;
 pub use jobs::rollout::hooks::{HookEnd, HookRun, Hooks};
 use jobs::rollout::pace::Curfew;
 pub use jobs::rollout::relapses::BootMark;
-pub use jobs::rollout::steps::RebootOrder;
+pub use jobs::rollout::steps::{OrderedTrial, RebootOrder};
 use jobs::rollout::trials::Trials;
 use moves::backoff::Backoff;
 use moves::ends::ToldEnds;

@@ -113,9 +113,7 @@ impl Fleet {
                     (host.is_refreshing, host.refreshed) = (false, Some(*change));
                 }
             }
-            Order::Check { host, boot, .. } => {
-                self.note_check(host, boot, refusal.map(|it| it.message))
-            }
+            Order::Check { host, boot, .. } => self.note_check(host, boot, refusal),
             Order::Step { host, order } => self.note_step_sent(host, order, refusal),
             Order::Gate => self.note_gate(refusal.map(|failure| failure.message)),
             Order::Patch { .. } | Order::Install { .. } => {}

@@ -117,6 +117,8 @@ pub(in crate::state) struct Probation {
     pub failure: Option<String>,
     /// The boot in which it has passed. Only its shut-down domains have yet to start then.
     pub passed_boot: Option<String>,
+    /// Since when a canary's agent has not answered its checks.
+    pub unanswered_ms: Option<u64>,
 }
 
 /// What this controller has done to have a host run its [steps](crate::state::jobs::rollout::steps).

@@ -28,7 +28,10 @@ impl Fleet {
     pub fn uncordon(&mut self, name: &str) -> Result<(), Error> {
         self.check_can_open(name)?;
         self.end_consolidation(name);
+        // With no rollout to judge a canary that is open already, this is the operator's word for its patch.
+        let vouches_for_patch = !(self.is_rolling() || self.hosts[name].intent.cordoned);
         self.amend(name, |intent| {
+            intent.is_untried_canary &= !vouches_for_patch;
             intent.set_cordon(false);
             (intent.drain, intent.drain_id) = (false, None);
             (intent.may_shut_down, intent.max_brownout_ms) = (false, None);

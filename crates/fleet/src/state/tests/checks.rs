@@ -152,9 +152,8 @@ fn a_new_leader_checks_a_canary_for_its_whole_time_again() {
 #[test]
 fn a_canary_that_does_not_stay_healthy_pauses_the_rollout_whatever_it_tolerates() {
     type Event = fn(&mut Script);
-    let events: [(Event, &str); 3] = [
+    let events: [(Event, &str); 2] = [
         (|it| _ = check_after(it, 1, Some("no bridge")), "no bridge"),
-        (|it| it.fleet.handle_unreachable("b", "cut off"), "does not answer"),
         (|it| boots(it, "third", "new"), "rebooted since its patch"),
     ];
     for (happens, cause) in events {
@@ -164,6 +163,49 @@ fn a_canary_that_does_not_stay_healthy_pauses_the_rollout_whatever_it_tolerates(
         assert_failed(&script, &format!("{cause}; VMs on it then: 0"));
         assert!(is_paused(&script));
     }
+}
+
+#[test]
+fn a_silent_canary_fails_only_after_any_patched_hosts_time() {
+    for (silence_ms, has_failed) in [(89_000, false), (90_000, true)] {
+        let mut script = on_trial();
+        script.fleet.handle_unreachable("b", "cut off");
+        for step_ms in [0, silence_ms] {
+            script.now_ms += step_ms;
+            assert_eq!(unanswered(&mut script), []);
+        }
+        assert_eq!(is_paused(&script), has_failed);
+        if has_failed {
+            assert_failed(&script, "may have crashed; VMs on it then: 0");
+        } else {
+            boots(&mut script, "second", "new");
+            assert!(is_proven_after(&mut script, 60));
+        }
+    }
+}
+
+#[test]
+fn a_canarys_check_that_gets_no_answer_is_repeated_until_the_timeout() {
+    let mut script = on_trial();
+    for (minutes, has_failed) in [(1, false), (4, false), (1, true)] {
+        script.now_ms += minutes * MINUTE_MS;
+        let (kind, order) = (FailureKind::PeerLost, expect_check(&mut script));
+        let failure = Failure { kind, vm_outcome: VmOutcome::Stayed, message: "no answer".into() };
+        script.fleet.step(script.now_ms);
+        script.fleet.finished(&order, Some(failure));
+        script.fleet.step(script.now_ms);
+        assert_eq!(is_paused(&script), has_failed);
+    }
+}
+
+#[test]
+fn a_silent_host_is_not_skipped_for_its_last_known_kernel() {
+    let mut script = Script::new();
+    boots(&mut script, "first", "new");
+    script.fleet.handle_unreachable("b", "cut off");
+    let checks = Checks { skip_patched: true, kernel: Some("new".into()), ..Checks::default() };
+    start(&mut script, checks).unwrap();
+    assert_eq!(script.fleet.rollout().unwrap().skipped, []);
 }
 
 #[test]

@@ -4,6 +4,8 @@ use decant_api::VmState::Running;
 use decant_api::report::ReportQuery;
 use decant_api::rollout::{Policy, Stage, StartRollout, State};
 
+use decant_api::{Vm, VmState};
+
 use super::rollout::handovers;
 use super::script::Script;
 use crate::state::*;
@@ -85,6 +87,55 @@ fn a_guest_that_crashes_on_a_patched_host_counts_once_and_one_that_is_shut_off_d
         let rollout = script.fleet.rollout().unwrap();
         let is_paused = matches!(rollout.state, State::Paused { .. });
         assert_eq!((rollout.failures, is_paused), (has_crashed.into(), has_crashed));
+    }
+}
+
+/// `b` is no canary, and its trial has just begun.
+fn put_on_trial(script: &mut Script) {
+    script.fleet.amend_rollout(|rollout| rollout.policy.checks.canaries = 1).unwrap();
+    script.step();
+}
+
+#[test]
+fn a_guest_that_crashes_on_a_host_on_trial_counts() {
+    let mut script = half_patched();
+    put_on_trial(&mut script);
+    let mut report = script.report("b", None, None);
+    (report.boot_id, report.soft_reboots) = ("second".into(), Some(0));
+    let names = vec!["guest".to_owned()];
+    report.traits = Some(Default::default());
+    report.definitions = Some(decant_api::agent::Definitions {
+        shut_off: names.clone(),
+        crashed: names,
+        ..Default::default()
+    });
+    script.fleet.handle_report(report);
+    script.step();
+    assert_eq!(script.fleet.rollout().unwrap().failures, 1);
+}
+
+#[test]
+fn a_guest_that_stays_stopped_on_a_patched_host_counts_once_unless_its_owner_did_that() {
+    let cases =
+        [("KVM failed", 9, 1), ("KVM failed", 2, 0), (Vm::ASLEEP, 9, 0), (Vm::BEING_SAVED, 9, 0)];
+    for is_on_trial in [false, true] {
+        for (reason, stopped_s, failures) in cases {
+            let mut script = half_patched();
+            if is_on_trial {
+                put_on_trial(&mut script);
+            }
+            for second in 0..15 {
+                let state = if second < stopped_s { VmState::Paused } else { Running };
+                let mut report = script.report("b", Some((state, 1)), None);
+                (report.boot_id, report.soft_reboots) = ("second".into(), Some(0));
+                (report.vms[0].spec.name, report.vms[0].reason) =
+                    ("guest".into(), Some(reason.into()));
+                script.fleet.handle_report(report);
+                script.now_ms += 1000;
+                script.fleet.step(script.now_ms);
+            }
+            assert_eq!(script.fleet.rollout().unwrap().failures, failures, "{reason} {stopped_s}");
+        }
     }
 }
 

@@ -453,3 +453,25 @@ fn a_gate_that_fails_holds_each_stage_under_any_leader() {
         assert_eq!(site.b().stage, Stage::Patched);
     }
 }
+
+#[test]
+fn a_host_that_has_forgotten_its_trial_takes_no_vm_until_it_is_confirmed() {
+    for has_lost_table in [false, true] {
+        let mut site = Site::started(&[]);
+        site.run_until_begun(Kexec);
+        site.steps = (!has_lost_table).then(HostSteps::default);
+        site.fates = Vec::from_iter(has_lost_table.then_some((Confirm, Refused)));
+        site.save();
+        site.change_leader();
+        site.run_for(400);
+        if has_lost_table {
+            site.assert_failed("no [steps] in its agent.toml", true);
+            site.script.fleet.uncordon("b").unwrap();
+            site.run_for(20);
+            assert!(site.is_closed());
+            (site.steps, site.fates) = (Some(HostSteps::default()), Vec::new());
+            site.run_for(20);
+        }
+        assert_eq!((site.steps_begun(), site.is_closed()), (vec![Install, Kexec, Confirm], false));
+    }
+}

@@ -1,7 +1,8 @@
-//! A guest that dies on a patched host is a VM that the rollout has lost, however long that host has been well.
+//! A guest that dies or stops on a patched host is a VM that the rollout has lost, whether that host is on
+//! [trial](super::trials) or has long been well.
 //!
-//! Owners shut domains off all night, so only a crash counts. A host on [trial](super::trials) is judged
-//! more strictly, and a death in a move counts as that move's.
+//! Owners shut domains off and suspend them all night, so only a crash counts, or a stop by the VMM. A death
+//! in a move counts as that move's, and one on a canary fails the canary.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,8 @@ use crate::state::{Fleet, HostRecord};
 
 /// A domain's host may say that it has gone so much earlier than why.
 const PATIENCE_MS: u64 = 60_000;
+/// A stop counts once it has lasted so long, since libvirt makes brief ones of its own.
+const STOP_MS: u64 = 5_000;
 
 /// The guests that have ceased to run on patched hosts, by host and name, and when.
 #[derive(Debug, Default)]
@@ -25,9 +28,14 @@ impl Fleet {
         gone: &[String],
     ) {
         let host = &self.hosts[name];
-        if !(self.is_rolling() && host.is_patched()) || self.is_on_trial(host) {
+        if !(self.is_rolling() && host.is_patched()) {
             return;
         }
+        let has_just_stopped = |copy: &&Vm| {
+            copy.has_faulted() && !host.copy(&copy.spec.name).is_some_and(Vm::has_faulted)
+        };
+        let stopped = changed.iter().filter(has_just_stopped).map(|copy| &copy.spec.name);
+        let counts_deaths = !(self.is_on_trial(host) && host.intent.turn.is_canary);
         let failed = changed.iter().filter(|copy| copy.state == VmState::Failed);
         let was_at_rest = |vm: &&String| {
             let is_running = |copy: &Vm| {
@@ -37,6 +45,7 @@ impl Fleet {
                 && self.moves.open_at(name).all(|it| it.attempt.vm != **vm)
         };
         let ended = failed.map(|copy| &copy.spec.name).chain(gone).filter(was_at_rest);
+        let ended = ended.filter(|_| counts_deaths).chain(stopped);
         let ended = Vec::from_iter(ended.map(|vm| ((name.to_owned(), vm.clone()), self.now_ms)));
         self.casualties.0.extend(ended);
     }
@@ -44,13 +53,23 @@ impl Fleet {
     pub(in crate::state) fn count_casualties(&mut self) {
         let mut ended = std::mem::take(&mut self.casualties.0);
         ended.retain(|_, since_ms| self.is_rolling() && self.now_ms < *since_ms + PATIENCE_MS);
-        let has_died = |(host, vm): &(String, String), _: &mut u64| {
+        let is_lost = |key @ (host, vm): &(String, String), since_ms: &mut u64| {
             self.hosts.get(host).is_some_and(|host| has_crashed(host, vm))
+                || self.is_still_stopped(key) && self.now_ms >= *since_ms + STOP_MS
         };
-        for _ in 0..ended.extract_if(.., has_died).count() {
+        for _ in 0..ended.extract_if(.., is_lost).count() {
             self.count_failure();
         }
         self.casualties.0 = ended;
+    }
+
+    /// Whether a guest has stopped, and is about to count.
+    pub(super) fn expects_casualty(&self) -> bool {
+        self.casualties.0.keys().any(|key| self.is_still_stopped(key))
+    }
+
+    fn is_still_stopped(&self, (host, vm): &(String, String)) -> bool {
+        self.hosts.get(host).and_then(|host| host.copy(vm)).is_some_and(Vm::has_faulted)
     }
 }
 

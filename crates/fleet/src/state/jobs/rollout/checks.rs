@@ -6,6 +6,7 @@
 use decant_api::agent::boot_of;
 use decant_api::rollout::Turn;
 use decant_api::rules::POOL_LABEL;
+use decant_api::{Failure, FailureKind};
 
 use crate::planner::Service;
 use crate::state::hosts::record::Probation;
@@ -90,14 +91,25 @@ impl Fleet {
         &mut self,
         name: &str,
         boot: &str,
-        mut failure: Option<String>,
+        failure: Option<Failure>,
     ) {
-        failure.iter_mut().for_each(make_printable);
-        if let Some(HostRecord { probation, .. }) = self.hosts.get_mut(name)
-            && std::mem::take(&mut probation.is_checking)
-        {
-            probation.result = Some((boot.into(), failure));
+        let (now_ms, timeout_ms) = (self.now_ms, self.policy().checks.timeout_ms);
+        let Some(host) = self.hosts.get_mut(name).filter(|host| host.probation.is_checking) else {
+            return;
+        };
+        // One failed check fails a canary, so one that got no answer is only repeated.
+        let is_unanswered = host.is_patched()
+            && failure.as_ref().is_some_and(|failure| failure.kind == FailureKind::PeerLost);
+        let probation = &mut host.probation;
+        probation.is_checking = false;
+        probation.unanswered_ms = is_unanswered.then(|| probation.unanswered_ms.unwrap_or(now_ms));
+        if probation.unanswered_ms.is_some_and(|since_ms| now_ms < since_ms + timeout_ms) {
+            probation.next_ms = now_ms + INTERVAL_MS.min(timeout_ms / 4);
+            return;
         }
+        let mut message = failure.map(|failure| failure.message);
+        message.iter_mut().for_each(make_printable);
+        probation.result = Some((boot.into(), message));
     }
 
     fn fail_checks(&mut self, name: &str, reason: String) {
@@ -126,6 +138,7 @@ impl Fleet {
             it.boot_mark = boot_mark;
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
             it.has_bad_patch = false;
+            it.is_untried_canary = it.turn.is_canary && !has_fallen_back;
             (it.rollout_step, it.may_reboot_again) = (Some(end), false);
             it.had_vms_since_handover |= has_fallen_back;
             (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);

@@ -128,6 +128,7 @@ impl Fleet {
         self.watch.turns_over_ms = self.is_every_turn_over().then_some(since_ms);
         self.watch.turns_over_ms.is_some()
             && !self.watch.has_too_many_doubts
+            && !self.expects_casualty()
             && self.watch.doubts.values().all(|&doubted_ms| doubted_ms > since_ms)
     }
 

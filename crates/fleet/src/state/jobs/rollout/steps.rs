@@ -14,7 +14,8 @@
 //! no step outlives the reboot that ends it.
 //!
 //! From an order to reboot until a `confirm` the host is *on trial*. It may go back to its old kernel
-//! at any moment, and says so itself. A `confirm` is safe to repeat, so no order of one is stored.
+//! at any moment. Both the store and the host say so, since either may lose its record, and the host stays
+//! closed while either does. A `confirm` is safe to repeat, so no order of one is stored.
 
 use decant_api::agent::boot_of;
 use decant_api::rollout::{Policy, State, Turn};
@@ -36,6 +37,13 @@ const NAMED: usize = 10;
 pub struct RebootOrder {
     id: u64,
     is_kexec: bool,
+}
+
+/// A trial that a leader has ordered, and has not seen confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OrderedTrial {
+    /// The host's latest step before the order. If that was a `confirm`, it was of an earlier trial.
+    after_step: Option<u64>,
 }
 
 impl RebootOrder {
@@ -186,7 +194,9 @@ impl Fleet {
         let order = RebootOrder { id: self.draw_id(), is_kexec };
         let report = self.hosts[name].report.as_ref().expect("it has answered");
         let (boot, mark) = (report.boot_id.clone(), BootMark::of(report));
+        let trial = self.hosts[name].next_trial();
         self.amend(name, |intent| {
+            intent.ordered_trial = Some(trial);
             intent.rollout_step = Some(RolloutStep::Patching { boot, done: false });
             (intent.reboot_order, intent.boot_mark) = (Some(order), Some(mark));
         });
@@ -226,6 +236,11 @@ impl Fleet {
         }
         let why = match latest.and_then(|run| run.end) {
             Some(end) => describe_end(Step::Confirm, end),
+            None if host.steps().is_none() => {
+                "it has come back with no [steps] in its agent.toml, so its kernel cannot be \
+                 confirmed; put that table back, restart its agent, and uncordon it"
+                    .into()
+            }
             None => "its `confirm` step was not seen to end in time".into(),
         };
         if let Some(id) = latest.map(|run| run.id).or(host.sendings.refusal.as_ref().map(|it| it.0))
@@ -234,6 +249,16 @@ impl Fleet {
         }
         self.patch_failed(name, why);
         None
+    }
+
+    /// Forgets the trials that their hosts have confirmed.
+    pub(super) fn note_confirmed_trials(&mut self) {
+        let is_over = |host: &HostRecord| {
+            host.intent.ordered_trial.is_some_and(|trial| host.has_confirmed(trial))
+        };
+        for name in self.hosts_where(is_over) {
+            self.amend(&name, |intent| intent.ordered_trial = None);
+        }
     }
 
     /// Ends the trials that alone keep their hosts closed, as once an operator has uncordoned one that failed.
@@ -278,6 +303,19 @@ impl HostRecord {
     /// See [`HostSteps::is_on_trial`].
     pub(in crate::state) fn is_on_trial(&self) -> bool {
         self.steps().is_some_and(|steps| steps.is_on_trial)
+            || self.intent.ordered_trial.is_some_and(|trial| !self.has_confirmed(trial))
+    }
+
+    /// The trial that an order to reboot begins now.
+    pub(super) fn next_trial(&self) -> OrderedTrial {
+        OrderedTrial { after_step: self.latest_step().map(|run| run.id) }
+    }
+
+    fn has_confirmed(&self, OrderedTrial { after_step }: OrderedTrial) -> bool {
+        self.latest_step().is_some_and(|run| {
+            (run.step, run.end) == (Step::Confirm, Some(StepEnd::Exited(0)))
+                && Some(run.id) != after_step
+        })
     }
 
     fn latest_step(&self) -> Option<&StepRun> {

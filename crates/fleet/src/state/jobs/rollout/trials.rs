@@ -5,17 +5,22 @@
 //! first guest runs, and only a few times as many are on trial under guests as are proven. So a kernel that
 //! crashes under guests costs the canary's few; and one that crashes only on other hardware, a small wave's.
 //!
+//! A canary that no VM suits is judged empty. That frees its place, but proves nothing about guests: while a
+//! host that is due has one to move, another canary follows. Until some canary has carried guests, each is
+//! *untried*, also after its rollout, and the next rollout takes its trial over.
+//!
 //! Only the proof is stored. A new leader times each trial afresh. A guest's death is seen here, and a
 //! host's in [`super::relapses`].
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::boot_of;
-use decant_api::rollout::{Checks, State};
+use decant_api::rollout::{Checks, State, Turn};
 use decant_api::{Migration, Vm, VmState};
 
 use super::checks::INTERVAL_MS;
-use crate::planner::Trust;
+use crate::planner::{Patch, Trust};
 use crate::state::{Fleet, HostRecord, Order, RolloutStep};
 
 /// How long a host that is no canary must carry guests, unless a canary's time is shorter.
@@ -41,8 +46,6 @@ struct Trial {
     vanished: usize,
     /// When a VM was first sent to it; or once its guests have run, when they last did.
     sent_ms: Option<u64>,
-    /// Whether a canary has answered this leader.
-    has_answered: bool,
 }
 
 /// What a canary's trial needs next.
@@ -135,19 +138,14 @@ impl Trial {
         result: Option<Option<String>>,
         due_ms: u64,
     ) -> Verdict {
-        let unhealthy = |why: &str| {
-            Verdict::Failed(format!("it passed its checks, and did not stay healthy: {why}"))
-        };
+        // Silence is timed as any patched host's is.
         if !seen.is_reachable {
-            return if self.has_answered {
-                unhealthy("its agent does not answer")
-            } else {
-                Verdict::Wait
-            };
+            return Verdict::Wait;
         } else if let Some(Some(why)) = &result {
-            return unhealthy(why);
+            return Verdict::Failed(format!(
+                "it passed its checks, and did not stay healthy: {why}"
+            ));
         }
-        self.has_answered = true;
         let has_missed_a_check = !seen.is_idle && seen.now_ms >= due_ms + INTERVAL_MS;
         if has_missed_a_check || !(seen.may_load || seen.has_guests || self.is_loaded()) {
             self.since = None;
@@ -190,9 +188,64 @@ impl Fleet {
     /// How many more canaries must be proven before the other hosts may be taken out.
     pub fn canaries_left(&self) -> usize {
         let wanted = self.policy().checks.canaries;
+        let needs_guests = LazyCell::new(|| self.has_guests_to_move());
+        let proves_patch = |host: &HostRecord| {
+            host.is_proven() && !(host.intent.is_untried_canary && *needs_guests)
+        };
         let is_done =
-            |host: &&HostRecord| host.is_patched() && (host.is_proven() || !self.is_rolling());
+            |host: &&HostRecord| host.is_patched() && (proves_patch(host) || !self.is_rolling());
         wanted - self.hosts.values().filter(is_done).take(wanted).count()
+    }
+
+    /// Whether the rollout would still put a running guest on a patched host.
+    fn has_guests_to_move(&self) -> bool {
+        self.patch_statuses().any(|(_, host, patch)| {
+            patch != Patch::Done
+                && !host.occupancy.has_stuck()
+                && host
+                    .live_copies()
+                    .any(|vm| vm.state == VmState::Running || vm.state == VmState::Leaving)
+        })
+    }
+
+    /// The hosts whose trials the last rollout has left open, and which a new one with these checks goes on judging.
+    pub(super) fn trials_to_take_over(&self, checks: &Checks) -> Vec<String> {
+        let was_cut_short =
+            self.rollout_state() == Some(&State::Aborted) && self.policy().checks.canaries > 0;
+        self.hosts_where(|host| {
+            let Turn { kernel_after, is_canary, .. } = &host.intent.turn;
+            let is_open = was_cut_short && !(host.is_proven() || *is_canary);
+            host.is_patched()
+                && (host.intent.is_untried_canary || is_open)
+                && checks.kernel.as_ref().is_none_or(|kernel| Some(kernel) == kernel_after.as_ref())
+        })
+    }
+
+    /// Stores a host's proof. Once the canaries have carried guests, the kernel is proven for all of them.
+    fn note_proof(&mut self, name: &str, had_guests: bool) {
+        let proven_ms = Some(self.time_of_day_ms());
+        self.amend(name, |intent| {
+            intent.turn.proven_ms = proven_ms;
+            intent.is_untried_canary &= !had_guests;
+        });
+        if had_guests && self.canaries_left() == 0 {
+            let is_settled = |host: &HostRecord| host.is_proven() && host.intent.is_untried_canary;
+            for other in self.hosts_where(is_settled) {
+                self.amend(&other, |intent| intent.is_untried_canary = false);
+            }
+        }
+    }
+
+    /// Puts a canary that was judged empty back on trial once it gets a guest.
+    fn reopen_trials(&mut self) {
+        let has_first_guest = |host: &HostRecord| {
+            host.intent.is_untried_canary
+                && host.is_proven()
+                && host.live_copies().any(|vm| vm.state == VmState::Running)
+        };
+        for name in self.hosts_where(has_first_guest) {
+            self.amend(&name, |intent| intent.turn.proven_ms = None);
+        }
     }
 
     /// How many canaries are back from their patch, and not yet proven.
@@ -216,10 +269,22 @@ impl Fleet {
     pub(in crate::state) fn trust(&self, host: &HostRecord) -> Trust {
         match self.is_on_trial(host) {
             true if host.intent.turn.is_canary => Trust::Canary,
+            false if self.is_still_canary(host) => Trust::Canary,
             true if host.occupancy.vms().is_empty() => Trust::Untried,
             false if host.intent.turn.stays_in_service && self.is_rolling() => Trust::FellBack,
             _ => Trust::Full,
         }
+    }
+
+    /// For a canary that is not on trial: whether guests are to be kept off its untried kernel.
+    fn is_still_canary(&self, host: &HostRecord) -> bool {
+        host.intent.is_untried_canary
+            && host.is_patched()
+            && host.kernel() == host.intent.turn.kernel_after.as_deref()
+            && match self.rollout_state() {
+                Some(State::Aborted) => !host.is_proven(),
+                _ => self.is_rolling() && self.canaries_left() > 0,
+            }
     }
 
     pub(super) fn loads_canaries(&self) -> bool {
@@ -247,6 +312,7 @@ impl Fleet {
         if !self.has_trials() {
             return Vec::new();
         }
+        self.reopen_trials();
         let (checks, mut orders) = (self.policy().checks.clone(), Vec::new());
         for name in self.hosts_where(|host| host.is_patched() && !host.is_proven()) {
             let mut trial = earlier.remove(&name).unwrap_or_default();
@@ -277,8 +343,7 @@ impl Fleet {
             };
             match verdict {
                 Verdict::Proven => {
-                    let proven_ms = Some(self.time_of_day_ms());
-                    self.amend(&name, |intent| intent.turn.proven_ms = proven_ms);
+                    self.note_proof(&name, trial.is_loaded());
                     continue;
                 }
                 Verdict::Failed(why) => {

@@ -55,14 +55,22 @@ impl Fleet {
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_can_patch(name))?;
         let has_patch = |name: &String| self.hosts[name].has_patch(&policy.checks);
-        let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
+        let (mut skipped, mut hosts): (BTreeSet<_>, BTreeSet<_>) =
+            hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
         let night = self.night_so_far(&hosts, now_ms);
+        let mut on_trial = self.trials_to_take_over(&policy.checks);
+        on_trial.retain(|name| !hosts.contains(name));
         let id = self.archive_rollout();
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|_| true) {
-            self.amend(&name, |it| (it.rollout_step, it.turn, it.drain_start) = Default::default());
+            self.amend(&name, |it| match on_trial.contains(&name) {
+                true => (it.turn.proven_ms, it.drain_start) = (None, None),
+                false => (it.rollout_step, it.turn, it.drain_start) = Default::default(),
+            });
         }
+        skipped.retain(|name| !on_trial.contains(name));
+        hosts.extend(on_trial);
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
             self.end_consolidation(&name);
         }
@@ -221,6 +229,7 @@ impl Fleet {
     /// handover is recorded on a fresh report, and checked on another once the store has it. It is
     /// ordered once the store has that too, so a leader that finds it unchecked knows that it was not.
     pub(crate) fn advance_rollout(&mut self, now_ms: u64) -> Vec<Order> {
+        self.note_confirmed_trials();
         let mut orders = self.confirm_leftover_trials();
         orders.extend(self.advance_gate());
         if self.rollout.is_none() {
@@ -307,11 +316,13 @@ impl Fleet {
         host.patch_order_pending = true;
         let boot = host.boot_id().unwrap_or_default().to_owned();
         let reboot_order = self.first_reboot_order(name);
+        let trial = reboot_order.map(|_| self.hosts[name].next_trial());
         let has_hook = self.hooks.patches && reboot_order.is_none();
         let run = has_hook.then(|| self.order_hook(name, false));
         self.amend(name, |it| {
             it.leave_preparation();
-            it.reboot_order = reboot_order;
+            (it.reboot_order, it.ordered_trial) = (reboot_order, trial.or(it.ordered_trial));
+            it.is_untried_canary = false;
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
         });
@@ -529,6 +540,7 @@ impl Fleet {
                 0 => limits.max_unavailable,
                 left => limits.max_unavailable.min(left.saturating_sub(self.canaries_on_trial())),
             },
+            picks_canaries: self.canaries_left() > 0,
             loads_canaries: self.loads_canaries(),
             max_untried: self.max_untried(),
             follows_itinerary: self.rolls_by_itinerary(),
@@ -595,7 +607,11 @@ impl Fleet {
 impl HostRecord {
     /// Whether a rollout with these checks leaves the host out.
     pub(in crate::state) fn has_patch(&self, Checks { kernel, skip_patched, .. }: &Checks) -> bool {
-        *skip_patched && self.kernel() == kernel.as_deref() && !self.intent.has_bad_patch
+        // A silent host may have fallen back since its last report.
+        *skip_patched
+            && self.reachable
+            && self.kernel() == kernel.as_deref()
+            && !self.intent.has_bad_patch
     }
 }
 

@@ -1,0 +1,11 @@
+# R7-DR6. Guests died or stopped on a patched host, and the rollout exited with 0
+
+**Showed.** Two crashes on a host on trial did not count, even with `--max-failures 0`. A guest that KVM had stopped never counted.
+
+**Found by** an outside review of the design.
+
+**Cause.** The count of crashes left hosts on trial to the trial, which wanted three. Neither looked at stops.
+
+**Fix.** One count covers every patched host. A stop counts once it has lasted 5 s, unless the guest's owner caused it, and the rollout does not finish while one is about to count.
+
+**Test.** `a_guest_that_crashes_on_a_host_on_trial_counts`, `a_guest_that_stays_stopped_on_a_patched_host_counts_once_unless_its_owner_did_that`.
