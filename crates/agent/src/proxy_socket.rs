@@ -6,7 +6,9 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use decant_api::proxy::{DiskProgress, Outcome, Progress, Request, STAYED, Steer, Update};
+use decant_api::proxy::{
+    DiskProgress, Outcome, Progress, Request, STAYED, Steer, Update, Whereabouts,
+};
 use decant_api::{
     Failure, Migration, MigrationEngine, MigrationId, Milestone, Phase, Postcopy, VmOutcome,
 };
@@ -120,16 +122,20 @@ fn follow(
             return send(socket, &Update::Ended(Outcome::Failed(why.into())));
         };
         let is_over = migration.phase.is_over() && is_handed_back;
-        let is_in_doubt = (migration.failure.as_ref())
-            .is_some_and(|failure| failure.vm_outcome == VmOutcome::InDoubt);
-        let answer = (is_over && is_in_doubt).then(|| agent.look_into(&migration, peers));
-        let progress =
+        let answer = is_over.then(|| agent.look_into(&migration, peers));
+        let mut progress =
             progress(&migration, agent.disk_progress(id), is_over && agent.holds_copy_of(id));
+        if let Some(Answer::Failed(whereabouts)) = answer {
+            progress.whereabouts = whereabouts;
+        }
         if last.replace(progress) != Some(progress) {
             send(socket, &Update::Progress(progress))?;
         }
         match answer {
             Some(Answer::Moved) => return send(socket, &Update::Ended(Outcome::Completed)),
+            Some(Answer::Failed(_)) => {
+                return send(socket, &Update::Ended(failure(migration, &progress)));
+            }
             Some(Answer::NotYet) if !std::mem::replace(&mut has_warned, true) => {
                 tracing::warn!(
                     vm = migration.vm,
@@ -137,11 +143,7 @@ fn follow(
                 );
                 socket.set_read_timeout(Some(DOUBT_INTERVAL))?;
             }
-            Some(Answer::NotYet) => {}
-            _ if is_over => {
-                return send(socket, &Update::Ended(outcome(migration, progress.is_held)));
-            }
-            _ => {}
+            Some(Answer::NotYet) | None => {}
         }
         // The proxy says no more, so this is a sleep that its death cuts short.
         if socket.read(&mut [0]).is_ok() {
@@ -179,23 +181,26 @@ fn progress(migration: &Migration, mut disks: DiskProgress, is_held: bool) -> Pr
         is_streamed: migration.engine == MigrationEngine::Libvirt,
         disks,
         is_held,
+        whereabouts: Whereabouts::default(),
         downtime_ms: stats.downtime_us.map(|us| us.div_ceil(1000)),
     }
 }
 
-fn outcome(migration: Migration, is_held: bool) -> Outcome {
-    let Some(Failure { vm_outcome, message, .. }) = migration.failure else {
-        return Outcome::Completed;
-    };
-    let guest = match vm_outcome {
-        VmOutcome::Stayed if migration.phase == Phase::Cancelled => return Outcome::Cancelled,
-        VmOutcome::Stayed => STAYED,
-        VmOutcome::InDoubt if is_held => {
+fn failure(migration: Migration, progress: &Progress) -> Outcome {
+    let Migration { failure, phase, destination, .. } = migration;
+    let Failure { vm_outcome, message, .. } = failure.expect("only such a move is judged to fail");
+    let guest = match (vm_outcome, progress.whereabouts) {
+        (VmOutcome::Stayed, _) if phase == Phase::Cancelled => return Outcome::Cancelled,
+        (VmOutcome::Stayed, _) => STAYED,
+        (_, Whereabouts::Destination) => &format!(
+            "the guest is lost, and any disks that were copied are newest on `{destination}`"
+        ),
+        (VmOutcome::InDoubt, _) if progress.is_held => {
             "the guest may have run on the destination, so it is kept paused here until \
              `decant vm resolve --local`"
         }
-        VmOutcome::InDoubt => "the guest may have run on the destination; see both hosts",
-        VmOutcome::Lost => "the guest is lost",
+        (VmOutcome::InDoubt, _) => "the guest may have run on the destination; see both hosts",
+        (VmOutcome::Lost, _) => "the guest is lost",
     };
     Outcome::Failed(format!("{message}; {guest}"))
 }

@@ -569,7 +569,9 @@ pub enum Arrival {
     NeverRan,
     /// A source says so if its copy will never run again, or the move has ended before its handover.
     Ceded,
-    /// The VM was lost, or this host has no record of the move.
+    /// The guest ran on this host, and has ended there. Its copied disks are the newest, and are kept.
+    Lost,
+    /// This host cannot tell whether the guest ran there, or has no record of the move.
     Unknown,
 }
 

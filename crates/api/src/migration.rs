@@ -243,8 +243,13 @@ impl Migration {
 
     /// In a source's view: whether it failed so late that the destination may have defined the domain.
     pub fn has_failed_in_handover(&self) -> bool {
-        let was_paused = self.timeline.iter().any(|it| it.milestone == Milestone::Paused);
-        self.failure.as_ref().is_some_and(|it| was_paused || it.vm_outcome != VmOutcome::Stayed)
+        let failure = self.failure.as_ref();
+        failure.is_some_and(|failure| self.has_paused() || failure.vm_outcome != VmOutcome::Stayed)
+    }
+
+    /// In a source's view: whether it has paused the guest for the handover.
+    pub fn has_paused(&self) -> bool {
+        self.timeline.iter().any(|mark| mark.milestone == Milestone::Paused)
     }
 }
 

@@ -166,6 +166,21 @@ pub struct Progress {
     pub is_streamed: bool,
     /// Whether the migration has ended, and left the source's copy paused. libvirt's job then stays open.
     pub is_held: bool,
+    /// Of a migration that has failed.
+    pub whereabouts: Whereabouts,
+}
+
+/// Which host has all that the guest of a failed migration has written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Whereabouts {
+    /// The guest never ran on the destination, or an operator has resumed the source's copy.
+    #[default]
+    Source,
+    /// The guest ran on the destination, and has ended there.
+    Destination,
+    /// Nothing shows which. The guest may even run on the destination.
+    Unknown,
 }
 
 /// How far the copies of a domain's disks have got.

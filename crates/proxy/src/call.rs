@@ -30,11 +30,13 @@ pub enum Call {
     /// `MigratePerform3Params`.
     Perform(Handle, Box<Order>),
     /// `GetJobStats`, of the job under way.
-    JobStats(Uuid),
+    JobStats(Handle),
     /// `GetJobStats`, of the last job.
     LastJobStats(Uuid),
     /// `GetJobInfo`.
-    JobInfo(Uuid),
+    JobInfo(Handle),
+    /// `IsActive`.
+    IsActive(Handle),
     /// `AbortJob`, `MigrateSetMaxDowntime`, `MigrateSetMaxSpeed` or `MigrateStartPostCopy`.
     Steer(Handle, Steer),
     /// `Resume`.
@@ -84,7 +86,8 @@ impl Call {
                 let (handle, _, _) = (Handle::decode(from)?, from.bytes()?, from.bytes()?);
                 Ok(Self::by_flags(handle, from.u64()? as u32, Unserved::OldProtocol))
             }
-            163 => Ok(Some(Self::JobInfo(Domain::decode(from)?.uuid))),
+            150 => Ok(Some(Self::IsActive(Handle::decode(from)?))),
+            163 => Ok(Some(Self::JobInfo(Handle::decode(from)?))),
             164 => Ok(Some(Self::Steer(Handle::decode(from)?, Steer::Cancel))),
             166 => {
                 let call = Self::Steer(Handle::decode(from)?, Steer::MaxDowntime(from.u64()?));
@@ -104,9 +107,9 @@ impl Call {
                 let (_, _, flags) = (optional(from)?, optional(from)?, from.u64()?);
                 Ok(Self::by_flags(handle, flags as u32, Unserved::OldProtocol))
             }
-            298 => Ok(Some(match (Domain::decode(from)?.uuid, from.u32()?) {
-                (domain, 0) => Self::JobStats(domain),
-                (domain, _) => Self::LastJobStats(domain),
+            298 => Ok(Some(match (Handle::decode(from)?, from.u32()?) {
+                (handle, 0) => Self::JobStats(handle),
+                (handle, _) => Self::LastJobStats(handle.domain.uuid),
             })),
             302 => {
                 let (handle, _) = (Handle::decode(from)?, parameters(from)?);

@@ -5,7 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_api::MigrationId;
-use decant_api::proxy::{Order, Outcome, Progress, Request, STAYED, Steer, Update};
+use decant_api::proxy::{
+    Copies, Order, Outcome, Progress, Request, STAYED, Steer, Update, Whereabouts,
+};
 use decant_libvirt::Uuid;
 use parking_lot::{Condvar, Mutex};
 
@@ -50,12 +52,20 @@ struct State {
     is_answered: bool,
     /// See [`Jobs::spare`].
     is_spare: bool,
+    /// Whether a poll of that caller's has been told of the job's end.
+    is_told: bool,
+    /// Whether the call is known to copy no disk.
+    shares_disks: bool,
 }
 
 /// A job at one moment.
-#[derive(Clone)]
+#[derive(Clone, Debug, Default)]
 pub struct Status {
     pub elapsed: Duration,
+    /// Whether the engine has begun. Until then the progress is all zeros.
+    pub has_begun: bool,
+    /// Whether the call may have asked for copies of disks.
+    pub copies_disks: bool,
     pub progress: Progress,
     pub outcome: Option<Outcome>,
 }
@@ -130,12 +140,8 @@ impl Jobs {
 
     pub fn close(&self, domain: Uuid) {
         const KEPT: usize = 1024;
-        let status = self
-            .open
-            .lock()
-            .remove(&domain)
-            .filter(|it| it.has_completed())
-            .and_then(|it| it.status());
+        let job = self.open.lock().remove(&domain);
+        let status = job.filter(|job| job.has_completed()).map(|job| job.status());
         let mut completed = self.completed.lock();
         completed.retain(|it| it.0 != domain);
         if let Some(status) = status.filter(|it| !it.progress.is_streamed) {
@@ -153,6 +159,7 @@ impl Jobs {
 impl Job {
     /// Has the agent make the move, and follows it to its end.
     pub fn run(&self, order: Order, on_progress: impl FnMut(&Progress)) -> Outcome {
+        self.state.lock().shares_disks = order.copies == Copies::None;
         match self.agent.ask(&Request::Start(self.id, order.into())) {
             Ok(answers) => self.follow(Some(answers), on_progress),
             Err(error) => self.end(Outcome::Failed(format!(
@@ -167,10 +174,18 @@ impl Job {
         mut answers: Option<Answers>,
         mut on_progress: impl FnMut(&Progress),
     ) -> Outcome {
+        // An agent that has a record of the move sends its progress before its end.
+        let mut is_recorded = false;
         loop {
             match answers.as_mut().map(|it| it.read()) {
-                Some(Ok(Update::Ended(outcome))) => return self.end(outcome),
+                Some(Ok(Update::Ended(outcome))) => {
+                    if !is_recorded && let Some(progress) = &mut self.state.lock().progress {
+                        progress.whereabouts = Whereabouts::Unknown;
+                    }
+                    return self.end(outcome);
+                }
                 Some(Ok(Update::Progress(progress))) => {
+                    is_recorded = true;
                     let mut state = self.state.lock();
                     let is_cancelled =
                         state.progress.replace(progress).is_none() && state.is_abandoned;
@@ -184,6 +199,7 @@ impl Job {
                 // The agent may have committed just before it died, and only the next one can say.
                 // A caller that was told of a failure would take the guest for the source's.
                 _ => {
+                    is_recorded = false;
                     std::thread::sleep(RECONNECT_INTERVAL);
                     answers = self.agent.ask(&Request::Follow(self.id)).ok();
                     // No agent may have heard the cancel, and QEMU's stream goes on without one.
@@ -214,11 +230,24 @@ impl Job {
         state.progress.is_some()
     }
 
-    /// `None` until the engine has begun.
-    pub fn status(&self) -> Option<Status> {
+    pub fn status(&self) -> Status {
         let state = self.state.lock();
-        let (progress, outcome) = (state.progress?, state.outcome.clone());
-        Some(Status { elapsed: self.started.elapsed(), progress, outcome })
+        Status {
+            elapsed: self.started.elapsed(),
+            has_begun: state.progress.is_some(),
+            copies_disks: !state.shares_disks,
+            progress: state.progress.unwrap_or_default(),
+            outcome: state.outcome.clone(),
+        }
+    }
+
+    /// Notes that a poll has been told of the job's end.
+    pub fn on_told(&self) {
+        self.state.lock().is_told = true;
+    }
+
+    pub fn is_told(&self) -> bool {
+        self.state.lock().is_told
     }
 
     /// Cancels the job, without waiting for the engine to begin. Says whether the guest is sure to stay.
@@ -265,10 +294,6 @@ impl Job {
 
     pub fn is_polled(&self) -> bool {
         self.state.lock().is_polled
-    }
-
-    pub fn is_spare(&self) -> bool {
-        self.state.lock().is_spare
     }
 
     /// Notes that the Perform call has been answered.

@@ -22,6 +22,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 mod upstream;
+mod verdict;
 
 use std::convert::Infallible;
 use std::fs::{self, File};

@@ -1,19 +1,15 @@
 //! The bodies of the replies and events that the proxy makes, as libvirt 11 lays them out.
 
-use decant_api::proxy::{DiskProgress, Outcome, Progress};
+use decant_api::proxy::{DiskProgress, Progress};
 use decant_libvirt::message::{Message, Procedure};
 use decant_libvirt::xdr::Encoder;
 
 use crate::call::Handle;
 use crate::job::Status;
+use crate::verdict::JobType;
 
 /// The event that libvirtd sends when a job has completed.
 pub const JOB_COMPLETED: Procedure = Procedure::remote(363);
-
-/// The `virDomainJobType` of a migration under way.
-pub const UNBOUNDED: u32 = 2;
-/// That of one that has succeeded.
-pub const COMPLETED: u32 = 3;
 
 const PAGE_BYTES: u64 = decant_memory::PAGE_BYTES as u64;
 
@@ -68,13 +64,14 @@ impl Event {
 }
 
 /// The reply to `GetJobStats`.
-pub fn job_stats(status: &Status) -> Encoder {
-    stats(Encoder::default().u32(job_type(status)), status)
+pub fn job_stats(kind: JobType, status: &Status) -> Encoder {
+    let head = Encoder::default().u32(kind as u32);
+    if kind == JobType::None { head.u32(0) } else { stats(head, status) }
 }
 
 /// The reply to `GetJobInfo`: two times, then three sizes each for all data, memory and disks.
-pub fn job_info(status: &Status) -> Encoder {
-    let times = Encoder::default().u32(job_type(status)).u64(elapsed_ms(status)).u64(0);
+pub fn job_info(kind: JobType, status: &Status) -> Encoder {
+    let times = Encoder::default().u32(kind as u32).u64(elapsed_ms(status)).u64(0);
     sizes(&status.progress).into_iter().flatten().fold(times, Encoder::u64)
 }
 
@@ -82,16 +79,6 @@ pub fn job_info(status: &Status) -> Encoder {
 pub fn job_completed(callback: u32, handle: &Handle, mut status: Status) -> Encoder {
     (status.progress.remaining_bytes, status.progress.disks.remaining_bytes) = (0, 0);
     stats(event_head(callback, handle), &status)
-}
-
-/// A `virDomainJobType`.
-fn job_type(status: &Status) -> u32 {
-    match status.outcome {
-        None => UNBOUNDED,
-        Some(Outcome::Completed) => COMPLETED,
-        Some(Outcome::Failed(_)) => 4,
-        Some(Outcome::Cancelled) => 5,
-    }
 }
 
 /// The total, processed and remaining bytes of all data, of memory and of disks. As in libvirt, a disk's

@@ -22,6 +22,7 @@ use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_threads::Reserved;
 use parking_lot::{Condvar, Mutex};
 
+use self::polls::Called;
 use crate::call::{self, Call, Handle};
 use crate::caller::Caller;
 use crate::channel::Channel;
@@ -62,6 +63,10 @@ pub struct Session {
     own_job_removed: Condvar,
     /// The domains that the caller has polled, and heard no end of. Nova then polls again.
     polled: Mutex<BTreeSet<Uuid>>,
+    /// The caller's latest call to migrate each domain, once libvirtd has allowed it.
+    calls: Mutex<BTreeMap<Uuid, Called>>,
+    /// The domains whose last poll has shown no job, each with whether it was shut off then.
+    jobless: Mutex<BTreeMap<Uuid, bool>>,
 }
 
 impl Session {
@@ -82,6 +87,8 @@ impl Session {
             own_jobs: Some(BTreeMap::new()).into(),
             own_job_removed: Condvar::new(),
             polled: Mutex::default(),
+            calls: Mutex::default(),
+            jobless: Mutex::default(),
         })
     }
 
@@ -149,7 +156,8 @@ impl Session {
         } else if (message.kind, message.procedure) == (Message::EVENT, replies::JOB_COMPLETED) {
             let mut body = Decoder::new(&message.body);
             if let (Ok(callback), Ok(handle)) = (body.u32(), Handle::decode(&mut body))
-                && let Some(status) = self.jobs.find(handle.domain.uuid).and_then(|it| it.status())
+                && let Some(status) = self.jobs.find(handle.domain.uuid).map(|job| job.status())
+                && status.has_begun
                 && !status.progress.is_streamed
             {
                 message.body = replies::job_completed(callback, &handle, status).finish();
@@ -166,20 +174,19 @@ impl Session {
         // If libvirtd died over the probe, an earlier move's end would answer this one's polls.
         if let Call::Perform(Handle { domain, .. }, _) | Call::Unserved(Handle { domain, .. }, _) =
             &call
-            && let Some(past) = self.own_job(domain.uuid).filter(|it| it.is_past())
         {
-            self.forget(domain.uuid, &past);
+            self.forget_past_call(domain.uuid);
         }
         let job = match &call {
-            Call::JobStats(uuid) | Call::JobInfo(uuid) => {
-                self.own_job(*uuid).filter(|it| !it.is_past()).or(self.jobs.find(*uuid))
+            Call::MoveDefinition(it) | Call::Steer(it, _) | Call::Resume(it) => {
+                self.jobs.find(it.domain.uuid)
             }
-            Call::Perform(it, ..)
-            | Call::MoveDefinition(it)
-            | Call::Steer(it, _)
-            | Call::Resume(it) => self.jobs.find(it.domain.uuid),
             Call::Suspend(uuid) => self.own_job(*uuid).filter(|it| !it.is_past()),
-            Call::Unserved(..)
+            Call::Perform(..)
+            | Call::Unserved(..)
+            | Call::JobStats(_)
+            | Call::JobInfo(_)
+            | Call::IsActive(_)
             | Call::LastJobStats(_)
             | Call::Subscribe { .. }
             | Call::Unsubscribe(_) => None,
@@ -199,10 +206,11 @@ impl Session {
             (Call::Unserved(handle, why), _) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, _| {
                     tracing::warn!(vm = handle.domain.name, %why, "refusing a migration");
+                    this.note_call(&handle, None);
                     this.refuse(&call, Refusal::Failed, &format!("{why}; {STAYED}"))
                 })
             }
-            (Call::Perform(handle, order), None) => {
+            (Call::Perform(handle, order), _) => {
                 self.probe(&handle.clone(), (message, slot), move |this, call, bandwidth| {
                     let bandwidth = order.bandwidth.or(bandwidth);
                     this.perform(&handle, Order { bandwidth, ..*order }, &call)
@@ -210,12 +218,11 @@ impl Session {
             }
             // While the agent is away, libvirt has no job that would keep these from a guest that
             // has been handed over.
-            (
-                Call::Perform(handle, ..) | Call::MoveDefinition(handle) | Call::Resume(handle),
-                Some(_),
-            ) => self.probe(&handle, (message, slot), |this, call, _| {
-                this.refuse(&call, Refusal::Invalid, BUSY)
-            }),
+            (Call::MoveDefinition(handle) | Call::Resume(handle), Some(_)) => {
+                self.probe(&handle, (message, slot), |this, call, _| {
+                    this.refuse(&call, Refusal::Invalid, BUSY)
+                })
+            }
             (Call::Steer(handle, Steer::StartPostcopy), Some(job)) => self.probe(
                 &handle.clone(),
                 (message, slot),
@@ -255,13 +262,10 @@ impl Session {
                     _ => this.caller.send(&reply, &[]),
                 })
             }
-            (Call::JobStats(uuid), Some(job)) => {
-                self.report(uuid, job, message, replies::job_stats)
-            }
-            (Call::JobInfo(uuid), Some(job)) => self.report(uuid, job, message, replies::job_info),
             (Call::LastJobStats(uuid), _) => self.report_last(uuid, message),
-            (Call::JobStats(uuid), None) => self.poll(uuid, message, replies::job_stats),
-            (Call::JobInfo(uuid), None) => self.poll(uuid, message, replies::job_info),
+            (Call::JobStats(handle), _) => self.poll(&handle, message, replies::job_stats),
+            (Call::JobInfo(handle), _) => self.poll(&handle, message, replies::job_info),
+            (Call::IsActive(handle), _) => self.ask_whether_active(&handle, message),
             (Call::Subscribe { event, domain }, _) => self.ask(message, move |this, reply| {
                 if let (0, Ok(callback)) = (reply.status, Decoder::new(&reply.body).u32()) {
                     this.callbacks.lock().insert(callback, (event, domain));

@@ -39,6 +39,11 @@ fn domain(number: u8) -> Encoder {
     Domain { name: "web".into(), uuid: Uuid([number; 16]) }.encode()
 }
 
+/// The first domain, as it was looked up with that QEMU.
+fn handle(qemu: u32) -> Encoder {
+    Encoder::default().bytes("web").fixed(&[1; 16]).u32(qemu)
+}
+
 fn call(number: u32, body: Encoder) -> Message {
     let procedure = Procedure::remote(number);
     Message { procedure, kind: Message::CALL, serial: number, status: 0, body: body.finish() }
@@ -112,6 +117,21 @@ impl Rig {
         self.reply(JOB_STATS)
     }
 
+    /// A poll of the first domain, which is shut off.
+    fn poll_shut_off(&self, qemu: u32) -> Result<u32, u32> {
+        call(JOB_STATS, handle(qemu).u32(0)).write(&self.caller).unwrap();
+        self.answer(JOB_STATS, 1, Encoder::default().u32(55));
+        self.reply(JOB_STATS)
+    }
+
+    /// Asks whether the first domain is active, which libvirtd denies.
+    fn ask_inactive(&self, qemu: u32) -> Result<u32, u32> {
+        const IS_ACTIVE: u32 = 150;
+        call(IS_ACTIVE, handle(qemu)).write(&self.caller).unwrap();
+        self.answer(IS_ACTIVE, 0, Encoder::default().u32(0));
+        self.reply(IS_ACTIVE)
+    }
+
     /// The first word of the next reply.
     fn reply(&self, number: u32) -> Result<u32, u32> {
         let reply = Message::read(&self.caller).expect("the caller has its connection");
@@ -172,8 +192,50 @@ fn an_end_that_was_never_polled_does_not_answer_for_a_guest_that_runs_here() {
         tell(&rig.begin(1), &Update::Ended(end.clone()));
         assert_eq!(rig.reply(PERFORM).is_ok(), end == Outcome::Completed);
         assert_eq!(rig.poll(1, Some(0)), Ok(0), "{end:?}");
-        assert_eq!(rig.poll(1, Some(1)), Err(NO_DOMAIN), "{end:?}");
+        assert_eq!(rig.poll(1, Some(0)), Ok(0), "{end:?}");
     }
+}
+
+#[test]
+fn a_guest_that_stops_in_the_set_up_is_never_told_as_moved() {
+    let rig = Rig::new();
+    assert_eq!(rig.poll_shut_off(0), Ok(0));
+    let agent = rig.order(1);
+    assert_eq!(rig.poll_shut_off(0), Ok(2));
+    tell(&agent, &Update::Ended(Outcome::Failed("it has stopped".into())));
+    rig.reply(PERFORM).unwrap_err();
+    // Nova's handler of events polls too.
+    assert_eq!([rig.poll_shut_off(0), rig.poll(1, Some(1))], [Ok(4); 2]);
+}
+
+#[test]
+fn a_success_answers_only_for_the_qemu_that_has_moved() {
+    let rig = Rig::new();
+    rig.complete_after(&[0]);
+    assert_eq!([rig.poll_shut_off(0), rig.poll_shut_off(0)], [Ok(3); 2]);
+    assert_eq!(rig.poll_shut_off(7), Ok(0));
+    assert_eq!(rig.ask_inactive(7), Err(9));
+}
+
+#[test]
+fn a_guest_that_stops_just_after_its_call_has_failed_is_not_told_as_gone() {
+    for end in [Outcome::Failed("it has stayed".into()), Outcome::Completed] {
+        let rig = Rig::new();
+        assert_eq!(rig.poll(1, Some(0)), Ok(0));
+        tell(&rig.order(1), &Update::Ended(end.clone()));
+        assert_eq!(rig.reply(PERFORM).is_ok(), end == Outcome::Completed);
+        assert_eq!(rig.ask_inactive(0), if end == Outcome::Completed { Ok(0) } else { Err(9) });
+        assert_eq!(rig.ask_inactive(0), Ok(0));
+    }
+}
+
+#[test]
+fn a_move_that_the_next_agent_has_no_record_of_orders_nothing() {
+    let rig = Rig::new();
+    drop(rig.begin(1));
+    tell(&rig.request().1, &Update::Ended(Outcome::Failed("no record".into())));
+    rig.reply(PERFORM).unwrap_err();
+    assert_eq!(rig.poll(1, Some(0)), Err(9));
 }
 
 #[test]
@@ -202,8 +264,8 @@ fn a_caller_that_polls_hears_of_a_cancel_before_its_call_returns() {
 fn copied_disks_count_as_data_and_not_as_memory() {
     let disks = DiskProgress { sent_bytes: 8, remaining_bytes: 192 };
     let progress = Progress { total_bytes: 32, remaining_bytes: 32, disks, ..Progress::default() };
-    let status = crate::job::Status { elapsed: Duration::ZERO, progress, outcome: None };
-    let reply = crate::replies::job_info(&status).finish();
+    let status = crate::job::Status { progress, ..Default::default() };
+    let reply = crate::replies::job_info(crate::verdict::JobType::Unbounded, &status).finish();
     let mut sizes = Decoder::new(&reply[20..]);
     assert_eq!([(); 9].map(|()| sizes.u64().unwrap()), [232, 8, 224, 32, 0, 32, 200, 8, 192]);
 }
@@ -424,7 +486,7 @@ fn x6_a_move_is_not_kept_for_a_caller_that_will_not_poll_it() {
         let rig = Rig::new();
         rig.complete_after(polls);
         if let Some(status) = last_poll {
-            assert_eq!(rig.poll(1, last_poll), if status == 0 { Ok(0) } else { Err(NO_DOMAIN) });
+            assert_eq!(rig.poll(1, last_poll), Ok(if status == 0 { 0 } else { 3 }));
         }
         call(JOB_STATS, domain(1).u32(0)).write(&rig.caller).unwrap();
         Message::read(&rig.libvirtd).unwrap();

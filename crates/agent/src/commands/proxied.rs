@@ -13,6 +13,7 @@ use decant_api::agent::{Arrival, Resolve};
 use decant_api::proxy::{DiskProgress, Steer};
 use decant_api::{Migration, MigrationId, Phase, Problem, ProblemKind, VmOutcome};
 use decant_domain::Libvirt;
+use decant_domain::outcomes::Kind;
 use decant_engine::DestinationStep;
 use decant_http::Caller;
 use decant_trust::Identity;
@@ -41,13 +42,12 @@ impl Agent {
         }
         let migration = self.find(id).map(|it| it.migration());
         let is_known = |it: &Migration| it.destination == self.config.name && is_caller(&it.source);
-        let Some(Migration { phase, failure, .. }) = migration.filter(is_known) else {
-            return Arrival::Unknown;
-        };
-        match failure.map(|it| it.vm_outcome) {
-            None if phase == Phase::Completed => Arrival::Completed,
+        let Some(migration) = migration.filter(is_known) else { return Arrival::Unknown };
+        match migration.failure.as_ref().map(|failure| failure.vm_outcome) {
+            None if migration.phase == Phase::Completed => Arrival::Completed,
             None => Arrival::Pending,
             Some(VmOutcome::Stayed) => Arrival::NeverRan,
+            Some(VmOutcome::Lost) if migration.has_resumed() => Arrival::Lost,
             Some(_) => Arrival::Unknown,
         }
     }
@@ -115,6 +115,14 @@ impl Agent {
         if entry.as_ref().is_none_or(Entry::has_failed)
             && self.settle_doubt(|doubt| doubt.domain.name == name, resume)?
         {
+            return Ok(());
+        }
+        // The copy has ended by itself, and the call still waits.
+        if !resume
+            && entry.as_ref().is_none_or(Entry::has_failed)
+            && let Some(id) = self.move_in_doubt(name)
+        {
+            self.keep_verdict(id, Kind::Discarded);
             return Ok(());
         }
         let entry = entry.ok_or_else(|| RequestError::Unknown(name.into()))?;

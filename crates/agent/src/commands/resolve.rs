@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use decant_api::Problem;
 use decant_api::agent::Resolve;
+use decant_domain::outcomes::Kind as Verdict;
 use decant_domain::{Departure, Mover};
 use decant_libvirt::State;
 use decant_threads::BACKGROUND;
@@ -45,10 +46,8 @@ impl Agent {
         if entry.kind == Kind::Libvirt && !entry.has_failed() {
             let mover = self.mover_of_held(&entry)?.ok_or(RequestError::NotHeld(name.into()))?;
             mover.resolve(false).map_err(internal)?;
-            entry
-                .attempt
-                .filter(|_| !resolve.is_elsewhere)
-                .inspect(|&id| self.keep_verdict(id, false));
+            let kind = if resolve.is_elsewhere { Verdict::Left } else { Verdict::Discarded };
+            entry.attempt.inspect(|&id| self.keep_verdict(id, kind));
         }
         // A held copy is paused, so it does no harm until it is killed in the background.
         self.fresh_host().discard(name);
@@ -101,7 +100,11 @@ impl Agent {
             Some(guest) if !is_domain => guest.vmm.resume().map_err(internal)?,
             _ => self.resume_domain(entry)?,
         }
-        entry.attempt.into_iter().filter(|_| is_domain).for_each(|id| self.keep_verdict(id, true));
+        entry
+            .attempt
+            .into_iter()
+            .filter(|_| is_domain)
+            .for_each(|id| self.keep_verdict(id, Verdict::Resumed));
         self.fresh_host().resumed(name);
         Ok(())
     }

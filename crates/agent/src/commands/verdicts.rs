@@ -35,9 +35,8 @@ impl Listed {
 
 impl Agent {
     /// Call it once the held copy runs or has ended. A failure only leaves the destination in doubt.
-    pub(super) fn keep_verdict(&self, id: MigrationId, has_resumed: bool) {
+    pub(super) fn keep_verdict(&self, id: MigrationId, kind: Kind) {
         let peer = self.find(id).map(|moving| moving.migration().destination);
-        let kind = if has_resumed { Kind::Resumed } else { Kind::Discarded };
         if let Err(error) = outcomes::keep(Outcome { id, peer, kind }) {
             tracing::warn!(%id, %error, "cannot keep a verdict for the move's destination");
         }
@@ -122,7 +121,7 @@ impl Agent {
                 (Ok(Arrival::Completed), _) => true,
                 (Ok(Arrival::NeverRan), Role::Source(_))
                 | (Ok(Arrival::Ceded), Role::Destination { .. }) => false,
-                (Ok(Arrival::Unknown | Arrival::Ceded), Role::Source(_)) => {
+                (Ok(Arrival::Lost | Arrival::Unknown | Arrival::Ceded), Role::Source(_)) => {
                     unknown.insert(id);
                     continue;
                 }

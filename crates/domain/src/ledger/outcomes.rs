@@ -40,6 +40,8 @@ pub enum Kind {
     Resumed,
     /// This source has discarded its held copy.
     Discarded,
+    /// The same, on the word that another host has the whole VM.
+    Left,
 }
 
 /// The latest come last.

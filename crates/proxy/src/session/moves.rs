@@ -19,7 +19,9 @@ const NEXT_POLL: Duration = Duration::from_secs(2);
 impl Session {
     pub(super) fn perform(self: &Arc<Self>, handle: &Handle, order: Order, call: &Message) {
         let (uuid, vm) = (handle.domain.uuid, &handle.domain.name);
-        let Some(job) = self.jobs.open(uuid, order.allows_postcopy) else {
+        let job = self.jobs.open(uuid, order.allows_postcopy);
+        self.note_call(handle, job.clone());
+        let Some(job) = job else {
             return self.refuse(call, Refusal::Invalid, BUSY);
         };
         if self.own_jobs.lock().as_mut().map(|own| own.insert(uuid, job.clone())).is_none() {
@@ -40,7 +42,7 @@ impl Session {
             if spare.is_none() {
                 self.forget(uuid, &job);
             }
-        } else if job.status().is_none() {
+        } else if !job.status().has_begun {
             self.forget(uuid, &job);
         }
         // Afterwards libvirtd answers for a guest that has stayed, and Nova would record a failure.
@@ -87,7 +89,7 @@ impl Session {
     pub(super) fn start_postcopy(self: &Arc<Self>, handle: &Handle, job: Arc<Job>, call: Message) {
         const SET_MAX_DOWNTIME: Procedure = Procedure::remote(166);
         const QEMUS_MOST_MS: u64 = 2_000_000;
-        if !job.status().is_some_and(|it| it.progress.is_streamed) {
+        if !job.status().progress.is_streamed {
             return self.steer(&job, Steer::StartPostcopy, &call);
         }
         let (procedure, body) = (call.procedure, handle.domain.encode().u64(QEMUS_MOST_MS).u32(0));

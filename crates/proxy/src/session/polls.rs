@@ -1,7 +1,8 @@
-//! Answers polls of a job. Nova goes by them alone, so it must get one that says how its move ended.
+//! Answers polls of a job, as [`crate::verdict`] decides. Nova goes by them alone, so it must get one that
+//! says how its move ended.
 //!
-//! A poll names no move, and Nova's first comes before its Perform call. So once that call has returned,
-//! its end answers only for a domain that cannot be about to move: one that has no QEMU here, or is held.
+//! A poll names no move, and Nova's first comes before its Perform call. But it names the QEMU for which the
+//! caller looked the domain up. So a call that has returned answers for that QEMU alone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,8 +15,10 @@ use decant_libvirt::xdr::{Decoder, Encoder};
 use decant_libvirt::{JobStats, Parameter, Uuid};
 
 use super::Session;
+use crate::call::Handle;
 use crate::job::{Job, Status};
-use crate::replies::{COMPLETED, Refusal, UNBOUNDED, job_stats};
+use crate::replies::{Refusal, job_stats};
+use crate::verdict::{JobType, Known, Libvirtd, Verdict, decide, of_end};
 
 /// Nova polls twice a second, unless it waits for its database.
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,71 +26,158 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 /// `VIR_ERR_NO_DOMAIN`.
 const NO_DOMAIN: u32 = 42;
 
+const NOT_MOVED: &str =
+    "the domain is not running here, and no call on this connection has moved it";
+
+/// A caller's call to migrate a domain.
+#[derive(Clone)]
+pub(super) struct Called {
+    /// See [`Handle::id`].
+    qemu: u32,
+    /// `None` if the proxy has refused the call.
+    job: Option<Arc<Job>>,
+}
+
 impl Session {
-    /// Puts the engine's figures into libvirtd's reply. The job's own caller gets them even once the
-    /// source's QEMU is gone, from which it would conclude that the move had succeeded.
-    pub(super) fn report(
+    /// A refusal does not take the place of a call that is still open.
+    pub(super) fn note_call(&self, handle: &Handle, job: Option<Arc<Job>>) {
+        let mut calls = self.calls.lock();
+        if job.is_some() || !calls.contains_key(&handle.domain.uuid) {
+            calls.insert(handle.domain.uuid, Called { qemu: handle.id, job });
+        }
+    }
+
+    fn call_of(&self, domain: Uuid, qemu: u32) -> Option<Called> {
+        self.calls.lock().get(&domain).cloned().filter(|call| call.qemu == qemu)
+    }
+
+    /// Keeps an earlier move's end from answering the polls of the next.
+    pub(super) fn forget_past_call(&self, domain: Uuid) {
+        let mut calls = self.calls.lock();
+        if calls.get(&domain).is_some_and(|call| call.job.as_ref().is_none_or(|job| job.is_past()))
+        {
+            calls.remove(&domain);
+        }
+        drop(calls);
+        if let Some(past) = self.own_job(domain).filter(|job| job.is_past()) {
+            self.forget(domain, &past);
+        }
+    }
+
+    /// libvirtd gets the poll too, and so judges whether the caller may ask.
+    pub(super) fn poll(
         self: &Arc<Self>,
-        domain: Uuid,
-        job: Arc<Job>,
+        handle: &Handle,
         call: Message,
-        encode: fn(&Status) -> Encoder,
+        encode: fn(JobType, &Status) -> Encoder,
     ) {
-        let is_own = self.own_job(domain).is_some_and(|it| it.id == job.id);
-        if is_own {
+        let (domain, qemu) = (handle.domain.uuid, handle.id);
+        let before = self.own_job(domain);
+        let follows_end = before.as_ref().is_some_and(|job| job.is_past());
+        let followed = before.filter(|_| !follows_end);
+        if let Some(job) = &followed {
             job.set_polled(true);
             self.polled.lock().insert(domain);
         }
         self.ask(call, move |this, reply| {
-            let Some(status) = job.status().filter(|_| reply.status == 0 || is_own) else {
-                return this.caller.send(&reply, &[]);
+            let libvirtd = read_poll(&reply);
+            let (known, own) = this.known((domain, qemu), followed);
+            let verdict = decide(libvirtd, &known);
+
+            let is_active = matches!(libvirtd, Libvirtd::Idle | Libvirtd::Busy);
+            let is_last = verdict.is_final()
+                || follows_end && is_active
+                || libvirtd == Libvirtd::ShutOff && own.is_none();
+            this.note_answer(domain, (libvirtd, verdict), is_last);
+            if let Some(job) = own.filter(|_| is_last) {
+                job.on_told();
+                // The guest has come back, and this caller has not looked it up again.
+                if job.has_completed() && !verdict.is_final() {
+                    this.forget_past_call(domain);
+                }
+            }
+            let forget = || {
+                let over = this.own_job(domain).filter(|job| job.status().outcome.is_some());
+                over.filter(|_| is_last).inspect(|job| this.forget(domain, job));
             };
-            // libvirt's own figures cover the disks too.
-            if status.progress.is_streamed && status.outcome.is_none() && has_job(&reply) {
-                return this.caller.send(&reply, &[]);
-            }
             // A cancelled call is answered as soon as its job is forgotten, which must follow this reply.
-            let is_cancelled = status.outcome == Some(Outcome::Cancelled);
-            if is_cancelled {
-                this.reply(&reply, 0, encode(&status));
+            let is_cancelled = verdict == Verdict::Job(JobType::Cancelled);
+            (!is_cancelled).then(forget);
+            let status = known.into_status();
+            match (verdict, &status.outcome) {
+                (Verdict::Libvirtds, _) => this.caller.send(&reply, &[]),
+                (Verdict::Job(JobType::None), _) => {
+                    this.reply(&reply, 0, encode(JobType::None, &Status::default()))
+                }
+                (Verdict::Job(kind), _) => this.reply(&reply, 0, encode(kind, &status)),
+                (Verdict::Undecided, Some(Outcome::Failed(why))) => {
+                    this.refuse(&reply, Refusal::Failed, why)
+                }
+                (Verdict::Undecided, _) => this.refuse(&reply, Refusal::Failed, NOT_MOVED),
             }
-            if status.outcome.is_some() {
-                this.polled.lock().remove(&domain);
-                this.forget(domain, &job);
-            }
-            if !is_cancelled {
-                this.reply(&reply, 0, encode(&status));
-            }
+            is_cancelled.then(forget);
         });
     }
 
-    /// Passes on a poll while decant has no move of the domain open. If libvirtd has died, the
-    /// caller's last move answers, since at an error Nova would record the source.
-    pub(super) fn poll(
-        self: &Arc<Self>,
-        domain: Uuid,
-        call: Message,
-        encode: fn(&Status) -> Encoder,
-    ) {
-        let past = self.own_job(domain).filter(|it| it.is_past());
+    /// What a poll is about, with the job if that is this caller's. `followed` was open when the poll came.
+    fn known(
+        &self,
+        (domain, qemu): (Uuid, u32),
+        followed: Option<Arc<Job>>,
+    ) -> (Known, Option<Arc<Job>>) {
+        // If libvirtd has died, the caller's last move answers: at an error Nova would record the source.
+        let has_died = self.awaited.lock().is_none();
+        let stands_in =
+            |job: &Job| has_died && self.jobs.is_latest(domain, job) && !has_lapsed(job);
+        let called = self.call_of(domain, qemu);
+        let job = called.as_ref().and_then(|call| call.job.clone());
+        let open = (self.own_job(domain).filter(|job| !job.is_past() || stands_in(job)))
+            .or(job.clone().filter(|job| !job.is_past()))
+            .or(followed);
+        match (open, self.jobs.find(domain), job) {
+            (Some(job), ..) => (Known::Open(job.status()), Some(job)),
+            (None, Some(other), _) => (Known::Watched(other.status()), None),
+            (None, None, Some(job)) => {
+                (Known::Returned { status: job.status(), is_told: job.is_told() }, Some(job))
+            }
+            (None, None, None) if called.is_some() => (Known::Refused, None),
+            (None, None, None) => (Known::NoCall, None),
+        }
+    }
+
+    /// Notes what the caller will do after a poll's answer: poll again, or ask whether the domain is active.
+    fn note_answer(&self, domain: Uuid, (libvirtd, verdict): (Libvirtd, Verdict), is_last: bool) {
+        match is_last {
+            true => self.polled.lock().remove(&domain),
+            false => self.polled.lock().insert(domain),
+        };
+        match (verdict, libvirtd) {
+            (Verdict::Job(JobType::None), _) | (Verdict::Libvirtds, Libvirtd::Idle) => {
+                self.jobless.lock().insert(domain, libvirtd == Libvirtd::ShutOff)
+            }
+            _ => self.jobless.lock().remove(&domain),
+        };
+    }
+
+    /// Nova asks this after a poll that has shown no job, and takes "no" for a move's success. At an error
+    /// it rolls back.
+    pub(super) fn ask_whether_active(self: &Arc<Self>, handle: &Handle, call: Message) {
+        let (domain, qemu) = (handle.domain.uuid, handle.id);
+        let Some(was_shut_off) = self.jobless.lock().remove(&domain) else {
+            return self.forward(&call, &[]);
+        };
         self.ask(call, move |this, reply| {
-            let has_died = this.awaited.lock().is_none();
-            let own = this.own_job(domain).filter(|it| this.jobs.is_latest(domain, it));
-            if let Some(job) = own.clone().filter(|it| has_died && !has_lapsed(it)) {
-                return this.report(domain, job, reply, encode);
-            }
-            let is_last = past.is_some() && reply.status == 0 || has_no_qemu(&reply);
-            match is_last {
-                true => this.polled.lock().remove(&domain),
-                false => this.polled.lock().insert(domain),
+            let has_stayed = this.call_of(domain, qemu).map_or(was_shut_off, |call| {
+                let end = call.job.as_ref().map(|job| of_end(&job.status()));
+                end != Some(Verdict::Job(JobType::Completed))
+            });
+            let says_no = match (reply.status, Decoder::new(&reply.body).u32()) {
+                (0, word) => word == Ok(0),
+                (_, code) => code == Ok(NO_DOMAIN),
             };
-            let end = own.filter(|it| it.is_past() && !it.is_spare()).and_then(|it| it.status());
-            match end.filter(|it| has_no_qemu(&reply) || it.progress.is_held && has_job(&reply)) {
-                Some(end) => this.reply(&reply, 0, encode(&end)),
-                None => this.caller.send(&reply, &[]),
-            }
-            if let Some(past) = this.own_job(domain).filter(|it| is_last && it.is_past()) {
-                this.forget(domain, &past);
+            match has_stayed && says_no {
+                true => this.refuse(&reply, Refusal::Failed, NOT_MOVED),
+                false => this.caller.send(&reply, &[]),
             }
         });
     }
@@ -96,7 +186,7 @@ impl Session {
     pub(super) fn report_last(self: &Arc<Self>, domain: Uuid, call: Message) {
         self.ask(call, move |this, reply| {
             match this.jobs.last_completed(domain).filter(|_| is_empty_migration(&reply)) {
-                Some(status) => this.reply(&reply, 0, job_stats(&status)),
+                Some(status) => this.reply(&reply, 0, job_stats(JobType::Completed, &status)),
                 None => this.caller.send(&reply, &[]),
             }
         });
@@ -152,19 +242,21 @@ fn is_empty_migration(reply: &Message) -> bool {
     let mut body = Decoder::new(&reply.body);
     let is_empty = |it: JobStats| it.is_outgoing_migration() && it.get("memory_total") == 0;
     reply.status == 0
-        && body.u32() == Ok(COMPLETED)
+        && body.u32() == Ok(JobType::Completed as u32)
         && Parameter::decode_all(&mut body)
             .map(BTreeMap::from_iter)
             .map(JobStats)
             .is_ok_and(is_empty)
 }
 
-fn has_job(reply: &Message) -> bool {
-    reply.status == 0 && Decoder::new(&reply.body).u32() == Ok(UNBOUNDED)
-}
-
-/// Nova takes either of these errors for a move's success.
-fn has_no_qemu(reply: &Message) -> bool {
-    let code = Decoder::new(&reply.body).u32();
-    reply.status != 0 && code.is_ok_and(|it| [NO_DOMAIN, Refusal::Invalid as u32].contains(&it))
+fn read_poll(reply: &Message) -> Libvirtd {
+    const INVALID: u32 = Refusal::Invalid as u32;
+    match (reply.status, Decoder::new(&reply.body).u32()) {
+        (0, Ok(0)) => Libvirtd::Idle,
+        (0, Ok(kind)) if kind < JobType::Completed as u32 => Libvirtd::Busy,
+        (0, _) => Libvirtd::Ending,
+        (_, Ok(INVALID)) => Libvirtd::ShutOff,
+        (_, Ok(NO_DOMAIN)) => Libvirtd::Undefined,
+        _ => Libvirtd::Failed,
+    }
 }

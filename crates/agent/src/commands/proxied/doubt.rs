@@ -1,16 +1,20 @@
-//! The answer to a call whose move has ended in doubt on its source.
+//! The answer to a call whose move has failed on its source.
 //!
-//! A cloud takes a failed call for a guest that has stayed. The source's timeout proves no such thing: the
-//! destination may have every page, or may still be waiting for the last. So the call stays open until the
-//! destination's word, or an operator's. See `journal/bug-up3-cut-that-refuses.md`.
+//! A cloud takes that answer for an order to delete: the destination's guest and files at a failure, the
+//! source's files at a success. A source's timeout proves neither safe, since the destination may have every
+//! page. So the call stays open until the destination's word, or an operator's. [`judge`] decides, with no I/O.
+//! See `journal/what-the-proxy-tells-nova.md`.
 
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Arrival, Resolve};
-use decant_api::{Migration, MigrationId};
+use decant_api::proxy::Whereabouts;
+use decant_api::{Migration, MigrationId, VmOutcome};
+use decant_domain::outcomes::{self, Kind};
 
 use super::RETRY_INTERVAL;
 use crate::commands::Agent;
+use crate::inventory::CopyState;
 use crate::peers::Peers;
 
 /// How long a success waits for the source's definition to go. The agent sees to that later too.
@@ -24,46 +28,103 @@ pub enum Answer {
     /// Success: the destination has the whole guest.
     Moved,
     /// A failure.
-    Failed,
+    Failed(Whereabouts),
 }
 
-/// `word` is the destination's, if that answers. A copy that is no longer held has had an operator's.
-fn judge(word: Option<Arrival>, is_held: bool) -> Answer {
-    match word {
-        Some(Arrival::Completed) => Answer::Moved,
-        None | Some(Arrival::Pending) if is_held => Answer::NotYet,
-        _ => Answer::Failed,
+/// What the source knows by itself of a move that has failed.
+#[derive(Clone, Copy, Debug)]
+struct Facts {
+    outcome: VmOutcome,
+    /// Whether the move got as far as its pause.
+    has_paused: bool,
+    /// Whether the destination has said that the guest runs there.
+    has_resumed: bool,
+    /// What an operator or a controller has done with the source's copy.
+    verdict: Option<Kind>,
+    /// Whether the source's copy is being resumed.
+    is_resuming: bool,
+}
+
+/// `ask` gives the destination's word, if that host answers. It is called only if the facts do not decide.
+fn judge(facts: Facts, ask: impl FnOnce() -> Option<Arrival>) -> Answer {
+    use Answer::{Failed, Moved, NotYet};
+    use Whereabouts::{Destination, Source, Unknown};
+    match (facts.outcome, facts.verdict) {
+        (VmOutcome::Stayed, _) | (_, Some(Kind::Resumed)) => return Failed(Source),
+        (VmOutcome::Lost, _) if !facts.has_paused => return Failed(Source),
+        // After the commit, a source learns of a loss only from the destination.
+        (VmOutcome::Lost, _) if facts.has_resumed => return Failed(Destination),
+        _ if facts.is_resuming => return NotYet,
+        (_, Some(Kind::Left)) => return Moved,
+        _ => {}
+    }
+    match ask() {
+        Some(Arrival::Completed) => Moved,
+        Some(Arrival::NeverRan) => Failed(Source),
+        Some(Arrival::Lost) => Failed(Destination),
+        None | Some(Arrival::Pending) if facts.verdict.is_none() => NotYet,
+        None | Some(Arrival::Pending | Arrival::Unknown | Arrival::Ceded) => Failed(Unknown),
     }
 }
 
 impl Agent {
-    /// Asks the destination of a move that has ended in doubt. If that has the guest, it ends this host's copy.
+    /// Judges a move that has ended. If the destination has the guest or its newest disks, it ends this
+    /// host's copy.
     pub fn look_into(&self, migration: &Migration, peers: &Peers) -> Answer {
-        let Migration { id, vm, destination, .. } = migration;
-        let moving = self.engine.moves().into_iter().find(|moving| moving.id() == *id);
-        let Some(address) = moving.and_then(|moving| moving.address()) else {
-            return Answer::Failed;
+        let Migration { id, vm, destination, failure, .. } = migration;
+        let Some(failure) = failure else { return Answer::Moved };
+        let ask = || {
+            let moving = self.engine.moves().into_iter().find(|moving| moving.id() == *id);
+            let Some(address) = moving.and_then(|moving| moving.address()) else {
+                return Some(Arrival::Unknown);
+            };
+            peers.arrival(destination, &address.ip().to_string(), *id).ok()
         };
-        let word = peers.arrival(destination, &address.ip().to_string(), *id).ok();
-        let entry = self.fresh_host().inventory.entries.get(vm).cloned();
-        let entry = entry.filter(|entry| entry.attempt == Some(*id));
-        let is_held = self.holds_copy_of(*id);
-        match (judge(word, is_held), entry) {
-            (Answer::Moved, Some(entry)) if is_held => {
-                let discard = Resolve { epoch: entry.epoch, resume: false, is_elsewhere: true };
-                match self.resolve(vm, discard) {
-                    Ok(()) => await_tidied(*id),
-                    Err(error) => {
-                        tracing::warn!(vm, %error, "cannot end the copy of a guest that has moved");
-                        return Answer::NotYet;
-                    }
-                }
-                Answer::Moved
-            }
-            // An operator has resumed the copy, so a success would hide that two may run.
-            (Answer::Moved, Some(entry)) if !entry.has_failed() => Answer::Failed,
-            (answer, _) => answer,
+        let copy = || {
+            let entry = self.fresh_host().inventory.entries.get(vm).cloned();
+            entry.filter(|entry| entry.attempt == Some(*id))
+        };
+        // The copy is read first, since a verdict is kept before the copy's entry changes.
+        let is_resuming = copy().is_some_and(|entry| entry.state == CopyState::Resuming);
+        let facts = Facts {
+            outcome: failure.vm_outcome,
+            has_paused: migration.has_paused(),
+            has_resumed: migration.has_resumed(),
+            verdict: outcomes::all().into_iter().find(|kept| kept.id == *id).map(|kept| kept.kind),
+            is_resuming,
+        };
+        let answer = judge(facts, ask);
+        if !matches!(answer, Answer::Moved | Answer::Failed(Whereabouts::Destination)) {
+            return answer;
         }
+        let is_elsewhere = answer == Answer::Moved;
+        match copy().filter(|entry| !entry.has_failed()) {
+            // An operator has resumed it while the destination was asked.
+            Some(entry) if entry.state == CopyState::Running => {
+                return Answer::Failed(Whereabouts::Source);
+            }
+            Some(entry) => {
+                let discard = Resolve { epoch: entry.epoch, resume: false, is_elsewhere };
+                if let Err(error) = self.resolve(vm, discard) {
+                    tracing::warn!(vm, %error, "cannot end the copy of a guest that has left");
+                    return Answer::NotYet;
+                }
+            }
+            None => {}
+        }
+        if is_elsewhere {
+            await_tidied(*id);
+        }
+        answer
+    }
+
+    /// The latest move of that domain from this host, if its call may still wait for the destination's word.
+    pub(super) fn move_in_doubt(&self, vm: &str) -> Option<MigrationId> {
+        let all = self.engine.moves().into_iter().map(|moving| moving.migration());
+        let last = all.filter(|known| known.vm == vm).max_by_key(|known| known.epoch)?;
+        let has_stayed = last.failure.as_ref()?.vm_outcome == VmOutcome::Stayed;
+        let has_verdict = outcomes::all().iter().any(|kept| kept.id == last.id);
+        (last.source == self.config.name && !has_stayed && !has_verdict).then_some(last.id)
     }
 }
 
@@ -76,14 +137,51 @@ fn await_tidied(id: MigrationId) {
 
 #[cfg(test)]
 mod tests {
+    use Answer::{Failed, Moved, NotYet};
+    use Whereabouts::{Destination, Source, Unknown};
+
     use super::*;
+
+    const IN_DOUBT: Facts = Facts {
+        outcome: VmOutcome::InDoubt,
+        has_paused: true,
+        has_resumed: false,
+        verdict: None,
+        is_resuming: false,
+    };
 
     #[test]
     fn only_a_word_ends_a_doubt() {
-        assert_eq!(judge(None, true), Answer::NotYet);
-        assert_eq!(judge(Some(Arrival::Pending), true), Answer::NotYet);
-        assert_eq!(judge(Some(Arrival::Completed), true), Answer::Moved);
-        assert_eq!(judge(Some(Arrival::Unknown), true), Answer::Failed);
-        assert_eq!(judge(None, false), Answer::Failed);
+        for (word, answer) in [
+            (None, NotYet),
+            (Some(Arrival::Pending), NotYet),
+            (Some(Arrival::Completed), Moved),
+            (Some(Arrival::NeverRan), Failed(Source)),
+            (Some(Arrival::Lost), Failed(Destination)),
+            (Some(Arrival::Unknown), Failed(Unknown)),
+        ] {
+            assert_eq!(judge(IN_DOUBT, || word), answer);
+            assert_eq!(judge(Facts { outcome: VmOutcome::Lost, ..IN_DOUBT }, || word), answer);
+        }
+    }
+
+    #[test]
+    fn a_verdict_stands_in_for_a_silent_destination() {
+        for (verdict, answer) in [
+            (Kind::Left, Moved),
+            (Kind::Resumed, Failed(Source)),
+            (Kind::Discarded, Failed(Unknown)),
+        ] {
+            assert_eq!(judge(Facts { verdict: Some(verdict), ..IN_DOUBT }, || None), answer);
+        }
+        let discarded = Facts { verdict: Some(Kind::Discarded), ..IN_DOUBT };
+        assert_eq!(judge(discarded, || Some(Arrival::Completed)), Moved);
+    }
+
+    #[test]
+    fn a_guest_is_lost_where_it_last_ran() {
+        let lost = Facts { outcome: VmOutcome::Lost, ..IN_DOUBT };
+        assert_eq!(judge(Facts { has_paused: false, ..lost }, || None), Failed(Source));
+        assert_eq!(judge(Facts { has_resumed: true, ..lost }, || None), Failed(Destination));
     }
 }
