@@ -108,6 +108,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Growth, and uneven workloads](growth.md): past runs by size, streams, cores and kind of guest.
 - [A host that lies](lying-hosts.md), and [saying only what is known](final-answers.md): `unknown` VMs, final outcomes, true causes.
 - [A drop-in under OpenStack and virsh](proxy.md): a proxy on libvirt's socket that tells only the truth.
+- [What the proxy tells Nova](what-the-proxy-tells-nova.md) is an order to delete.
 - [One way to move](one-way.md): the proxy refuses what it used to pass on to libvirt.
 - [The proxy's calls that the engine does not serve](passthrough.md): QEMU's stream for most, and one rule for those that are passed on.
 - [A real OpenStack in the lab](openstack-lab.md): how it is installed and judged, and a tap that stayed down.
@@ -656,3 +657,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [An online renewal deleted the only key of an agent](bug-renewal-deletes-the-key.md).
 - [A rotation lost the new authority if `ca.pem` had no last newline](bug-rotation-glues-authorities.md).
 - [A selector that named a key twice kept only the last](bug-selector-keeps-the-last.md).
+- [R7-CL1](bug-stopped-guest-polls-as-moved.md). A guest that stopped in a move's set-up polled as moved.
+- [R7-CL2](bug-rollback-deletes-newest-disk.md). Nova's rollback deleted the newest disk of a guest that was lost in postcopy.
+- [R7-CL11](bug-controller-fails-call-of-moved-guest.md). A call failed while its guest ran on the destination.
