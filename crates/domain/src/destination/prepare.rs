@@ -146,7 +146,13 @@ impl Arrival {
         proven.heritage.id = Some(attempt.id);
         let mut seedbed = None;
         if let Some(exported) = exported {
-            let invited = exported.invite((flows, &attempt.source), (&process, &sockets), proven);
+            let own = job.definition(domain).map_err(failed)?;
+            let own_definition =
+                own.as_deref().map(DomainXml::parse).transpose().map_err(failed)?;
+            let definitions = defined.iter().chain(&own_definition);
+            let defined = Vec::from_iter(definitions.flat_map(DomainXml::disks));
+            let (peer, qemu) = ((flows, &*attempt.source), (&process, &sockets));
+            let invited = exported.invite(peer, qemu, (proven, &defined));
             (invitation, seedbed) = invited.map(|(to, bed)| (Some(to), bed)).map_err(failed)?;
         }
         let live = job.xml(domain, XmlView::Live).map_err(failed)?;

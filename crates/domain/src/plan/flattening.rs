@@ -93,7 +93,7 @@ impl DiskPlan {
         marked: &mut [Marked],
     ) -> Result<(), String> {
         let flat = self.flat_copies(sent);
-        // The engine's copy writes the zeros too.
+        // The engine writes the zeros too, if either XML lists a base: see `Exported::invite`.
         let skips_zeros = carrier != MigrationEngine::Decant;
         if skips_zeros {
             check_nothing_shows_through(&flat, defined)?;

@@ -23,6 +23,7 @@ use super::register::Version;
 use super::{now_ms, recordings, rules};
 use crate::set_up::{Orderer, Request};
 use crate::storage::copies::copy_targets::can_be_made;
+use crate::storage::mirror::can_have_seed;
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::layout::outlines;
 use crate::storage::seed::source::{End, Holds, Seeding, check_readable};
@@ -362,6 +363,7 @@ impl Shared {
                 && can_be_made(&image.path, format, *is_encrypted)
                 && !matches!(original.as_deref(), Some(Expected::Device { .. }))
                 && disk.offset == 0
+                && can_have_seed(&disk)
             {
                 all.insert(image.path.clone(), (disk, image.clone()));
             }

@@ -99,12 +99,13 @@ pub fn prepare(
 
 impl Exported {
     /// Gives the invitation that tells the host `source` what to copy, and where it may seed the copies.
-    /// Call it once QEMU is known to have the `proven` files open.
+    /// Call it once QEMU is known to have the `proven` files open. The domain's next start may get any of
+    /// the `defined` disks.
     pub fn invite(
         self,
         (flows, source): (&dyn BlockFlows, &str),
         (qemu, sockets): (&Process, &Sockets),
-        proven: &ProvenFiles,
+        (proven, defined): (&ProvenFiles, &[Disk]),
     ) -> io::Result<(Invitation, Option<Seedbed>)> {
         let copies = Vec::from_iter(self.0.iter().map(|(export, disk, _)| {
             let is_plain = !disk.is_encrypted && disk.offset == 0 && !disk.has_data_file;
@@ -127,7 +128,14 @@ impl Exported {
             let cluster_bytes = export.cluster_bytes(&disk.format);
             let Export { target, path, is_empty_overlay, older, .. } = export;
             let base = chain_of(&disk).filter(|_| is_empty_overlay && older.is_none());
-            let is_alone = !is_empty_overlay && disk.below.is_empty() && disk.on_network.is_empty();
+            let mut listed = defined.iter().filter(|other| other.target == target).chain([&disk]);
+            let lists_base = listed.any(|own| !own.backing_formats.is_empty());
+            // A flat seed lacks the disk's zeros, and no comparison would show that in both XMLs' terms.
+            let older = older.filter(|_| is_empty_overlay || !lists_base);
+            let is_alone = !is_empty_overlay
+                && !lists_base
+                && disk.below.is_empty()
+                && disk.on_network.is_empty();
             // A blank image that is encrypted reads as noise. So may a volume that libvirt has just made, or the
             // rest of a thin volume's chunk once part of that is written.
             let is_device = fs::metadata(path).is_ok_and(|place| !place.is_file());

@@ -218,10 +218,13 @@ impl Mirror {
         awaited: &AwaitedCopy,
     ) -> Result<Holds, SeedError> {
         Ok(match &awaited.seed {
-            Some(AwaitedSeed { older: Some(older), .. }) => {
+            Some(AwaitedSeed { older: Some(older), .. }) if can_have_seed(disk) => {
                 recordings::holds(monitor, disk, older.version)?
             }
-            Some(AwaitedSeed { is_zeros: true, .. }) => Holds::Zeros,
+            // An overlay's copy gets its zeros, since any XML of the domain's may come to list the base below it.
+            Some(AwaitedSeed { is_zeros: true, .. }) if disk.backing_formats.is_empty() => {
+                Holds::Zeros
+            }
             _ if awaited.lies_on_base_of(disk) => {
                 let outline = self.outlines.get(&disk.target).into_iter().flatten();
                 Holds::Base(outline.map(|&[start, end]| start..end).collect())
@@ -368,6 +371,11 @@ pub(crate) fn chain_of(disk: &Disk) -> Option<Chain> {
     };
     let is_plain = !disk.below.is_empty() && disk.below.len() == disk.backing_formats.len();
     is_plain.then(|| disk.below.iter().zip(&disk.backing_formats).map(file).collect())?
+}
+
+/// Whether a seed can lie on what the disk does. A seed lies on nothing, or on plain files.
+pub(crate) fn can_have_seed(disk: &Disk) -> bool {
+    disk.backing_formats.is_empty() || chain_of(disk).is_some()
 }
 
 /// See [`chain_of`].
