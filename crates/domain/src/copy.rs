@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Connection, Domain, PauseReason, State};
+use decant_libvirt::{CleanEnd, Connection, Domain, PauseReason, State};
 use parking_lot::Mutex;
 use serde_json::json;
 
@@ -174,10 +174,15 @@ impl DomainCopy {
 
     /// Once it [has shut down](Self::has_shut_down): whether that was by `virsh destroy`.
     pub fn was_destroyed(&self) -> bool {
-        self.shutdown.was_destroyed()
+        self.shutdown.end() == Some(CleanEnd::Destroyed)
     }
 
-    /// Whether the guest has powered itself off, or someone has destroyed it.
+    /// The same for a save.
+    pub fn was_saved(&self) -> bool {
+        self.shutdown.end() == Some(CleanEnd::Saved)
+    }
+
+    /// Whether the guest has powered itself off, or someone has destroyed or saved it.
     pub fn has_shut_down(&self) -> bool {
         // The engine finds a QEMU's memory gone before the process is.
         let is_alive = self.process.as_ref().is_some_and(|process| !process.is_ending());

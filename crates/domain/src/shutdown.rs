@@ -1,9 +1,9 @@
-//! Tells a guest that has powered itself off, or that its owner has destroyed, from a QEMU that has died.
+//! Tells a guest that has powered itself off, or that its owner has destroyed or saved, from a QEMU that has died.
 
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use decant_libvirt::{Connection, Domain, Lifecycle};
+use decant_libvirt::{CleanEnd, Connection, Domain, Lifecycle};
 use parking_lot::Mutex;
 
 use crate::Libvirt;
@@ -17,6 +17,7 @@ pub struct ShutdownWatch {
     events: Mutex<Option<Connection>>,
     /// Until when libvirt's word on an ended QEMU is waited for.
     deadline: OnceLock<Instant>,
+    end: OnceLock<CleanEnd>,
 }
 
 impl ShutdownWatch {
@@ -46,31 +47,34 @@ impl ShutdownWatch {
 
     /// While QEMU `is_alive`, this waits for nothing.
     pub fn has_seen(&self, libvirt: &Libvirt, domain: &Domain, is_alive: bool) -> bool {
+        let end = self.end().or_else(|| self.look(libvirt, domain, is_alive));
+        end.inspect(|&end| _ = self.end.set(end)).is_some()
+    }
+
+    /// What [`Self::has_seen`] has found.
+    pub fn end(&self) -> Option<CleanEnd> {
+        self.end.get().copied()
+    }
+
+    fn look(&self, libvirt: &Libvirt, domain: &Domain, is_alive: bool) -> Option<CleanEnd> {
         if let Some(events) = &mut *self.events.lock() {
             while matches!(events.wait_for_event(Duration::ZERO), Ok(true)) {}
             if !is_alive {
                 await_end(events, *self.deadline.get_or_init(|| Instant::now() + TIMEOUT));
             }
-            let has_seen =
-                events.history().contains(&Lifecycle::PoweredOff) || events.was_destroyed();
-            if has_seen || !events.is_closed() {
-                return has_seen;
+            if events.seen_end().is_some() || !events.is_closed() {
+                return events.seen_end();
             }
         }
         // The events were lost with an earlier agent or libvirtd. A defined domain keeps the reason.
-        !is_alive && libvirt.connect().and_then(|mut it| it.was_shut_down(domain)).unwrap_or(false)
-    }
-
-    /// Whether the events that [`Self::has_seen`] has read show a `virsh destroy`.
-    pub fn was_destroyed(&self) -> bool {
-        self.events.lock().as_ref().is_some_and(Connection::was_destroyed)
+        (!is_alive).then(|| libvirt.connect()?.clean_end(domain))?.ok()?
     }
 }
 
 /// libvirt ends QEMU first, and only then queues the event that says why.
 fn await_end(events: &mut Connection, deadline: Instant) {
-    let is_end = |event: &Lifecycle| matches!(event, Lifecycle::PoweredOff | Lifecycle::Ended);
-    while !events.history().iter().any(is_end)
+    while events.seen_end().is_none()
+        && !events.history().contains(&Lifecycle::Ended)
         && let Some(left) = deadline.checked_duration_since(Instant::now())
         && events.wait_for_event(left).is_ok()
     {}

@@ -430,12 +430,12 @@ impl Move {
 
     /// Notes that the guest has shut down, or that its owner has ended it, and gives that as a cause.
     pub(crate) fn note_shutdown(&self, guest: &Guest) -> Cause {
-        let words = match guest.vmm.was_destroyed() {
-            true => "someone destroyed the domain during the move",
-            false => "the guest shut down during the move",
-        };
-        self.warn(WarningKind::GuestShutDown, words);
-        Cause::GuestEnded(words.into())
+        let words = guest.vmm.why_ended().unwrap_or_else(|| match guest.vmm.was_destroyed() {
+            true => "someone destroyed the domain during the move".into(),
+            false => "the guest shut down during the move".into(),
+        });
+        self.warn(WarningKind::GuestShutDown, &words);
+        Cause::GuestEnded(words)
     }
 
     pub(crate) fn warn(&self, kind: WarningKind, message: &str) {

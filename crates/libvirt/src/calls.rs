@@ -118,10 +118,15 @@ impl Connection {
         (reply.map(drop), done)
     }
 
-    /// Whether a domain is shut off, and was neither destroyed nor migrated, and has not crashed.
-    pub fn was_shut_down(&mut self, domain: &Domain) -> Result<bool, Error> {
-        const SHUT_OFF_BY_SHUTDOWN: (u32, u32) = (5, 1);
-        Ok(self.state_and_reason(domain)? == SHUT_OFF_BY_SHUTDOWN)
+    /// `None` for a domain that is not shut off, has crashed or was migrated.
+    pub fn clean_end(&mut self, domain: &Domain) -> Result<Option<crate::CleanEnd>, Error> {
+        const SHUT_OFF: u32 = 5;
+        Ok(match self.state_and_reason(domain)? {
+            (SHUT_OFF, 1) => Some(crate::CleanEnd::ShutDown),
+            (SHUT_OFF, 2) => Some(crate::CleanEnd::Destroyed),
+            (SHUT_OFF, 5) => Some(crate::CleanEnd::Saved),
+            _ => None,
+        })
     }
 
     /// Whether a domain is shut off because its QEMU has died, or its guest has panicked.

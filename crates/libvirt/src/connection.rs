@@ -24,8 +24,20 @@ const AUTH_LIST: Procedure = Procedure::remote(66);
 const AUTH_POLKIT: Procedure = Procedure::remote(70);
 const LIFECYCLE_EVENT: Procedure = Procedure::remote(318);
 const POLKIT: u32 = 2;
-/// `VIR_DOMAIN_EVENT_STOPPED`, with the detail `DESTROYED`.
+/// `VIR_DOMAIN_EVENT_STOPPED`, with the details `DESTROYED` and `SAVED`.
 const DESTROYED: (u32, u32) = (5, 1);
+const SAVED: (u32, u32) = (5, 4);
+
+/// How a domain's QEMU has ended at its guest's wish, or at its owner's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CleanEnd {
+    /// The guest has powered itself off.
+    ShutDown,
+    /// As by `virsh destroy`.
+    Destroyed,
+    /// The whole guest is in a file.
+    Saved,
+}
 
 /// libvirt itself gives up after waiting 30 s for another client's job, and says whose it is.
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -47,7 +59,7 @@ pub struct Connection {
     named: BTreeSet<String>,
     followed: Option<Uuid>,
     history: Vec<Lifecycle>,
-    was_destroyed: bool,
+    seen_end: Option<CleanEnd>,
     qemu_events: Vec<QemuEvent>,
 }
 
@@ -91,7 +103,7 @@ impl Connection {
             named: BTreeSet::new(),
             followed: None,
             history: Vec::new(),
-            was_destroyed: false,
+            seen_end: None,
             qemu_events: Vec::new(),
         };
         this.set_timeout(Some(timeout))?;
@@ -143,9 +155,9 @@ impl Connection {
         &self.history
     }
 
-    /// Whether the first [end](Lifecycle::Ended) in that history was a Destroy call's.
-    pub fn was_destroyed(&self) -> bool {
-        self.was_destroyed
+    /// Set if the first end in that history was a clean one.
+    pub fn seen_end(&self) -> Option<CleanEnd> {
+        self.seen_end
     }
 
     /// The [subscribed](Self::subscribe_to_qemu) events that have been read since the last call.
@@ -246,9 +258,15 @@ impl Connection {
             let (_callback, domain) = (body.u32()?, Domain::decode(&mut body)?);
             if self.followed == Some(domain.uuid) {
                 let (event, detail) = (body.u32()?, body.u32()?);
-                self.was_destroyed |=
-                    (event, detail) == DESTROYED && !self.history.contains(&Lifecycle::Ended);
-                self.history.push(Lifecycle::of(event, detail));
+                let lifecycle = Lifecycle::of(event, detail);
+                let end = match (event, detail) {
+                    DESTROYED => Some(CleanEnd::Destroyed),
+                    SAVED => Some(CleanEnd::Saved),
+                    _ => (lifecycle == Lifecycle::PoweredOff).then_some(CleanEnd::ShutDown),
+                };
+                let is_first = !self.history.contains(&Lifecycle::Ended);
+                self.seen_end = self.seen_end.or(end.filter(|_| is_first));
+                self.history.push(lifecycle);
             }
         }
         if (message.kind, message.procedure) == (Message::EVENT, QEMU_EVENT) {

@@ -40,7 +40,7 @@ use std::path::PathBuf;
 
 pub use crate::backends::{BackendSocket, ServedDevice};
 pub use crate::calls::{Begun, XmlView};
-pub use crate::connection::Connection;
+pub use crate::connection::{CleanEnd, Connection};
 pub use crate::cookie::{cookie_statistics, perform_cookie, rewrite_cookie};
 pub use crate::cookie::{with_bitmaps_of, with_copied_disks, with_definition, with_lock_state};
 pub use crate::guest_state::Flash;

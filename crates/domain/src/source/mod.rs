@@ -407,6 +407,10 @@ impl Vmm for Departure {
         Ok(matches!(self.copy.ask("be asked", guest_events::ask)?, Verdict::GiveWay(_)))
     }
 
+    fn why_ended(&self) -> Option<String> {
+        self.copy.was_saved().then(|| "someone saved the guest during the move".into())
+    }
+
     fn was_destroyed(&self) -> bool {
         self.copy.was_destroyed()
     }
@@ -477,6 +481,11 @@ impl Vmm for Departure {
 }
 
 impl Mover for Departure {
+    fn knows_its_end(&self) -> bool {
+        matches!(self.copy.side(), Side::Source(Pause::None | Pause::Asked))
+            && self.copy.has_shut_down()
+    }
+
     fn conclude(&self, end: End) -> Result<(), Error> {
         self.saver.lock().take();
         self.log.iter().for_each(|log| log.stop());

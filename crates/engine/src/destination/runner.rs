@@ -223,10 +223,7 @@ impl Runner {
                         found => found == decant_vmm::PostMortem::NeverRan,
                     };
                     if !never_ran && guest.vmm.has_shut_down() {
-                        match guest.vmm.why_ended() {
-                            Some(why) => this.warn(decant_api::WarningKind::GuestShutDown, &why),
-                            None => drop(this.note_shutdown(guest)),
-                        }
+                        this.note_shutdown(guest);
                         return this.define(guest, || true).map(Input::ShutDown);
                     }
                     Ok(Input::Killed { never_ran })
