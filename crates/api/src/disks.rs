@@ -125,6 +125,9 @@ pub enum Expected {
         /// The space that a thin copy will take. Without it, the copy takes all of `bytes`.
         #[serde(default)]
         thin_bytes: Option<u64>,
+        /// How that was counted, and how to make the copy. A source of 0.4.0 does not say.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        allocation: Option<Allocation>,
         /// Whether its image is encrypted, so that only someone with the key can make the place.
         #[serde(default)]
         is_encrypted: bool,
@@ -157,6 +160,36 @@ pub enum Expected {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         lineage: Vec<MigrationId>,
     },
+}
+
+/// How a disk's data is allocated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Allocation {
+    /// The unit in which `thin_bytes` counts its data.
+    pub unit_bytes: u64,
+    /// The options for a new qcow2 copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub qcow2: Option<Qcow2Options>,
+}
+
+/// The options that a qcow2 image was made with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Qcow2Options {
+    /// Its `cluster_size`.
+    pub cluster_bytes: u64,
+    /// Its `extended_l2`.
+    pub has_subclusters: bool,
+    /// Its `refcount_bits`.
+    pub refcount_bits: u8,
+    /// Whether its `compression_type` is `zstd`.
+    pub uses_zstd: bool,
+}
+
+impl Qcow2Options {
+    /// The least that a write allocates.
+    pub fn unit_bytes(&self) -> u64 {
+        if self.has_subclusters { self.cluster_bytes / 32 } else { self.cluster_bytes }
+    }
 }
 
 /// Where a disk has data: the start and the end of each range, in order. It is only a hint.

@@ -53,6 +53,8 @@ pub struct Disk {
     pub bypasses_cache: bool,
     /// Whether QEMU may punch holes in its image (`discard='unmap'`).
     pub discards: bool,
+    /// Whether a read from its backing files is written to its own image (`copy_on_read='on'`).
+    pub copies_on_read: bool,
     /// Whether its own image has `<encryption>`.
     pub is_encrypted: bool,
     /// Whether one of its backing images has.
@@ -143,7 +145,9 @@ impl Disk {
             let index = source.attribute("index").or(source.parent()?.attribute("index"))?;
             index.parse().ok().zip(Source::read(source))
         };
+        let copies_on_read = attribute("driver", "copy_on_read") == Some("on");
         Self {
+            copies_on_read,
             on_network: sources.clone().filter_map(NetworkImage::read).collect(),
             local_servers: sources.clone().filter_map(local_server).collect(),
             direct_pools: (sources.clone().filter(|it| it.attribute("mode") == Some("direct")))
@@ -188,7 +192,7 @@ impl Disk {
                 .filter(|node| node.has_tag_name("backingStore"))
                 .count()
                 + disk.descendants().filter(|node| node.has_tag_name("throttlefilter")).count()
-                + usize::from(attribute("driver", "copy_on_read") == Some("on")),
+                + usize::from(copies_on_read),
             below: sources.filter(|it| Some(*it) != own).filter_map(Source::read).collect(),
         }
     }

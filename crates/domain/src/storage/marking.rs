@@ -1,7 +1,6 @@
 //! The source's part in the proof: it marks a domain's images, and says what the destination must find.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -24,9 +23,10 @@ use crate::inventory::users::chain_below;
 use crate::ledger::Place;
 use crate::plan::facts::Facts;
 use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, Purpose};
+pub(crate) use crate::storage::copies::estimate::thin_bytes;
+use crate::storage::copies::estimate::{allocation, check_whole_read};
 use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::storage::images::qcow2::Header;
-use crate::storage::images::qemu_img;
 use crate::storage::images::qemu_img::Alone;
 use crate::storage::kept::lineage;
 use crate::storage::mirror::jobs::is_drive_of;
@@ -74,10 +74,16 @@ impl Libvirt {
         let drives = drives.transpose().map_err(text)?.unwrap_or_default();
         let lineages = lineage::of_domain(&marks.storage, (libvirt, domain)).map_err(text)?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
+            if let Handling::Copied { disk, is_top_only: false, .. } = &handling
+                && carrier == MigrationEngine::Libvirt
+            {
+                check_whole_read((disk, &path))?;
+            }
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
                 Handling::Compared => marks.hash(&path)?,
                 Handling::Copied { disk, format, is_top_only } => Expected::Vacant {
+                    allocation: Some(allocation((disk, &path), format, carrier)),
                     format: format.clone(),
                     bytes: size_in(&drives, disk)?,
                     thin_bytes: thin_bytes(libvirt, (disk, &path), format, *is_top_only, carrier)
@@ -298,27 +304,6 @@ pub(crate) fn find_originals(marks: &Marks, marked: &[Marked]) -> io::Result<Vec
         }
     }
     Ok(originals)
-}
-
-/// The space that a copy of the disk will take, if it stays thin.
-///
-/// Unless QEMU is told to detect zeros, an image with preallocated metadata arrives in full. So does
-/// a raw one before QEMU 10.1, unless holes may be punched in it.
-pub(crate) fn thin_bytes(
-    libvirt: &mut Connection,
-    (disk, path): (&Disk, &Path),
-    format: &str,
-    is_top_only: bool,
-    carrier: MigrationEngine,
-) -> Result<Option<u64>, decant_libvirt::Error> {
-    let (data, file) = (|| qemu_img::measure(path, &disk.format).ok(), || path.metadata().ok());
-    Ok(match (format, carrier == MigrationEngine::Decant || libvirt.can_detect_zeroes()?) {
-        ("qcow2", _) if is_top_only => file().map(|it| it.blocks() * 512),
-        ("qcow2", true) => data(),
-        ("qcow2", false) => data().zip(file()).map(|(data, file)| data.max(file.len())),
-        ("raw", true) if disk.discards => data(),
-        _ => None,
-    })
 }
 
 #[cfg(test)]

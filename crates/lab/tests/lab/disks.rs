@@ -346,6 +346,7 @@ fn an_order_as_the_last_releases_controller_passes_it_on_takes_no_place_that_exi
             format: "raw".into(),
             bytes: MIB,
             thin_bytes: None,
+            allocation: None,
             is_encrypted: false,
             original: None,
             original_holds_data: false,

@@ -14,6 +14,12 @@ const SECTOR_BYTES: u64 = 512;
 pub struct ThinVolume {
     /// What the volume takes of the pool.
     pub mapped_bytes: u64,
+    /// Whether what it has not mapped comes from another device.
+    pub has_origin: bool,
+    /// The unit in which the pool gives out space.
+    pub chunk_bytes: u64,
+    /// Whether the rest of a chunk reads as zeros after the first write to it. Otherwise it has old data.
+    pub zeroes_chunks: bool,
     /// The pool's device number.
     pub pool: u64,
     /// The pool's size.
@@ -32,6 +38,7 @@ impl ThinVolume {
         let table = dmsetup("table", &number)?;
         let Some(pool) = table.get(3).filter(|_| table[2] == "thin") else { return Ok(None) };
         let (own, pools) = (dmsetup("status", &number)?, dmsetup("status", pool)?);
+        let pools_table = dmsetup("table", pool)?;
         let read = || {
             let (high, low) = pool.split_once(':')?;
             let (used, all) = pools.get(5)?.split_once('/')?;
@@ -39,6 +46,9 @@ impl ThinVolume {
             let pool_bytes = pools.get(1)?.parse::<u64>().ok()? * SECTOR_BYTES;
             Some(Self {
                 mapped_bytes: own.get(3)?.parse::<u64>().ok()? * SECTOR_BYTES,
+                has_origin: table.len() > 5,
+                chunk_bytes: pools_table.get(5)?.parse::<u64>().ok()? * SECTOR_BYTES,
+                zeroes_chunks: pools_table.iter().all(|word| word != "skip_block_zeroing"),
                 pool: rustix::fs::makedev(high.parse().ok()?, low.parse().ok()?),
                 pool_bytes,
                 free_bytes: pool_bytes.checked_div(all)? * all.checked_sub(used)?,

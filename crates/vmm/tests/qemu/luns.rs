@@ -95,8 +95,15 @@ fn a_thin_volume_shows_what_its_pool_has_left_on_debians_kernel() {
              dd if=/dev/zero of=/dev/dm-1 bs=1M count=3 conv=fsync");
         let [pool, volume, plain] =
             ["/dev/dm-0", "/dev/dm-1", "/dev/loop0"].map(|it| fs::metadata(it).unwrap().rdev());
-        let expected =
-            ThinVolume { mapped_bytes: 3 << 20, pool, pool_bytes: 16 << 20, free_bytes: 13 << 20 };
+        let expected = ThinVolume {
+            mapped_bytes: 3 << 20,
+            has_origin: false,
+            chunk_bytes: 64 << 10,
+            zeroes_chunks: true,
+            pool,
+            pool_bytes: 16 << 20,
+            free_bytes: 13 << 20,
+        };
         let found = [volume, pool, plain].map(|it| ThinVolume::of(it).unwrap());
         assert_eq!(found, [Some(expected), None, None]);
     });

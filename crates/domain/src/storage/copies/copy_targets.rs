@@ -10,11 +10,13 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use decant_api::MigrationId;
-use decant_api::disks::{Below, Expected};
+use decant_api::disks::{Allocation, Below, Expected};
 use decant_libvirt::{Connection, Domain};
+use decant_vmm::disks::thin_volume::ThinVolume;
 use decant_vmm::disks::{Relation, find_image, relate_to_original};
 use decant_vmm::storage::{Handle, Stat, Storage};
 
+use super::estimate::in_units;
 use super::long_reads::write_stamp;
 use super::occupant::Occupant;
 use super::space::{Copy, thin_volume};
@@ -39,6 +41,7 @@ pub(crate) struct Wanted {
     pub bytes: u64,
     /// The space that the copy will take.
     pub space: u64,
+    pub allocation: Option<Allocation>,
     pub is_encrypted: bool,
     /// How to know the source's own file or device.
     pub original: Option<Box<Expected>>,
@@ -234,8 +237,9 @@ impl Target {
             );
         }
         let lies_on = occupant.backing().map(|it| (path.with_file_name(it.0), it.1));
+        let space = wanted.space_in(header.options().map_or(0, |own| own.unit_bytes()));
         Ok(Self {
-            wanted,
+            wanted: Wanted { space, ..wanted },
             real,
             place,
             found: Some(stat),
@@ -299,21 +303,23 @@ impl Target {
 
     /// What to book for it. A device takes nobody's space, unless it is a thin volume.
     pub fn copy(&self) -> io::Result<Option<Copy>> {
+        let mut bytes = self.wanted.space;
         let counted = match self.found {
-            Some(stat) if stat.is_device() && thin_volume(&pin(&self.real)?)?.is_none() => {
-                return Ok(None);
+            Some(stat) if stat.is_device() => {
+                let Some(volume) = thin_volume(&pin(&self.real)?)? else { return Ok(None) };
+                bytes = self.wanted.space_on(&volume);
+                &self.real
             }
             Some(_) => &self.real,
             None if let Some(older) = &self.older => &older.file,
             None => self.real.parent().unwrap_or(&self.real),
         };
-        let (path, bytes) = (self.real.clone(), self.wanted.space);
-        Ok(Some(Copy { path, partial: None, file: pin(counted)?, bytes }))
+        Ok(Some(Copy { path: self.real.clone(), partial: None, file: pin(counted)?, bytes }))
     }
 
     /// Gets the place ready for QEMU.
     pub fn claim(&mut self, storage: &Storage, libvirt: &mut Connection) -> io::Result<()> {
-        let Wanted { path, pool, format, bytes, backing, .. } = &self.wanted;
+        let Wanted { path, pool, format, backing, .. } = &self.wanted;
         let old = self.obstacle.map(|_| fs::metadata(&self.real)).transpose()?;
         match self.obstacle {
             Some(Obstacle::OldCopy) => {
@@ -334,7 +340,7 @@ impl Target {
                         .create_new(true)
                         .mode(0o600)
                         .open(&self.real)?;
-                    let made = qemu_img::format(&self.real, format, *bytes, backing.as_ref());
+                    let made = self.wanted.make(&self.real);
                     made.inspect_err(|_| _ = fs::remove_file(&self.real)).map(|()| new)?
                 }
             };
@@ -429,6 +435,28 @@ impl OlderCopy {
 impl Wanted {
     pub fn can_be_made(&self) -> bool {
         can_be_made(&self.path, &self.format, self.is_encrypted)
+    }
+
+    /// Makes `file` a blank image for it, with its source's options.
+    pub fn make(&self, file: &Path) -> io::Result<()> {
+        let options = self.allocation.and_then(|allocation| allocation.qcow2);
+        qemu_img::format(file, (&self.format, options), self.bytes, self.backing.as_ref())
+    }
+
+    /// The most that it takes in a place that is allocated in such units.
+    fn space_in(&self, unit_bytes: u64) -> u64 {
+        let counted = self.allocation.map_or(unit_bytes, |allocation| allocation.unit_bytes);
+        in_units(self.space, (counted, unit_bytes)).min(self.bytes.max(self.space))
+    }
+
+    /// A thin volume cannot make zeros without taking their space. Only a seeding leaves them out, and only if
+    /// the pool zeroes each chunk that it gives out.
+    fn space_on(&self, volume: &ThinVolume) -> u64 {
+        match &*self.format {
+            "raw" if self.can_seed && volume.zeroes_chunks => self.space_in(volume.chunk_bytes),
+            "raw" => self.bytes,
+            _ => self.space,
+        }
     }
 }
 

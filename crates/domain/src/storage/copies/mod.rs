@@ -2,6 +2,7 @@
 
 pub(crate) mod config_drive;
 pub(crate) mod copy_targets;
+pub(crate) mod estimate;
 pub(crate) mod long_reads;
 pub(crate) mod occupant;
 pub(crate) mod space;

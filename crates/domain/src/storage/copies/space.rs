@@ -97,6 +97,11 @@ pub(crate) fn is_short(file: &File) -> bool {
     Room::of(file).is_ok_and(|room| room.free < room.margin)
 }
 
+/// Fails unless a file can grow by that much, and leave the margin.
+pub(crate) fn check_room(file: &File, bytes: u64) -> io::Result<()> {
+    Room::of(file)?.check(bytes, 0).map_err(io::Error::other)
+}
+
 /// A directory's file system, and what copies may take of that.
 pub(crate) fn spare_bytes(directory: &Path) -> io::Result<(u64, u64)> {
     let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;

@@ -1,5 +1,7 @@
 //! The header of a qcow2 image. See QEMU's `docs/interop/qcow2.rst`.
 
+use decant_api::disks::Qcow2Options;
+
 /// A header, its extensions and the backing file's name are all in the first cluster, at its start.
 pub(crate) const HEADER_BYTES: u64 = 64 << 10;
 
@@ -48,6 +50,18 @@ impl<'a> Header<'a> {
     pub fn cluster_bytes(&self) -> Option<u64> {
         let bits = number_in(self.0, 20, 4).ok().filter(|bits| (9..=21).contains(bits))?;
         self.0.starts_with(b"QFI\xfb").then_some(1 << bits)
+    }
+
+    /// `None` for another format.
+    pub fn options(&self) -> Option<Qcow2Options> {
+        const ZSTD: u8 = 1;
+        let order = if self.is_version_3() { number_in(self.0, 96, 4).ok()? } else { 4 };
+        Some(Qcow2Options {
+            cluster_bytes: self.cluster_bytes()?,
+            has_subclusters: self.has_feature(79, 4),
+            refcount_bits: (order <= 6).then(|| 1 << order)?,
+            uses_zstd: self.has_feature(79, 3) && self.0.get(104) == Some(&ZSTD),
+        })
     }
 
     /// The contents of its last extension of that kind, which is the one that QEMU heeds.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
+use decant_api::disks::Qcow2Options;
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::{Value, json};
 
@@ -202,25 +203,34 @@ impl Alone {
 /// Makes `path` a thin, blank image, over any `backing` file of that format. It overwrites what is there.
 pub fn format(
     path: &Path,
-    format: &str,
+    (format, options): (&str, Option<Qcow2Options>),
     bytes: u64,
     backing: Option<&(PathBuf, String)>,
 ) -> io::Result<()> {
     let (path, bytes) = (path.to_string_lossy(), bytes.to_string());
     let backing = backing.map(|(file, format)| (file.to_string_lossy(), format));
+    // By default XFS would give each scattered write a whole MiB.
+    let mut words = String::from("extent_size_hint=0");
+    if let Some(Qcow2Options { cluster_bytes, has_subclusters, refcount_bits, uses_zstd }) =
+        options.filter(|_| format == "qcow2")
+    {
+        words += &format!(",cluster_size={cluster_bytes},refcount_bits={refcount_bits}");
+        words += if has_subclusters { ",extended_l2=on" } else { "" };
+        words += if uses_zstd { ",compression_type=zstd" } else { "" };
+    }
     // With `-u` it opens no backing file, whose header could name any other.
     let over = backing.iter().flat_map(|(file, format)| ["-u", "-b", file, "-F", format]);
-    ask(&Vec::from_iter(
-        ["create", "-q", "-f", format].into_iter().chain(over).chain([&*path, &bytes]),
-    ))
-    .map(drop)
+    let create = ["create", "-q", "-f", format, "-o", &words];
+    let arguments = Vec::from_iter(create.into_iter().chain(over).chain([&*path, &bytes]));
+    ask(&arguments).map(drop)
 }
 
 /// The bytes that hold data in an image and its backing files, once they are uncompressed, with the
-/// metadata of a qcow2 image for them. A guest may be running on it.
-pub fn measure(path: &Path, format: &str) -> io::Result<u64> {
-    let path = path.to_string_lossy();
-    let json = ask(&["measure", "-U", "--output=json", "-O", "qcow2", "-f", format, &path])?;
+/// metadata of a qcow2 image for them that has such clusters. A guest may be running on it.
+pub fn measure(path: &Path, format: &str, cluster_bytes: u64) -> io::Result<u64> {
+    let (path, size) = (path.to_string_lossy(), format!("cluster_size={cluster_bytes}"));
+    let json =
+        ask(&["measure", "-U", "--output=json", "-O", "qcow2", "-o", &size, "-f", format, &path])?;
     let required = serde_json::from_slice::<Value>(&json)?["required"].as_u64();
     required.ok_or(io::ErrorKind::InvalidData.into())
 }

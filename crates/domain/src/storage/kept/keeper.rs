@@ -32,7 +32,6 @@ use crate::storage::copies::space::Booking;
 use crate::storage::error::DiskError;
 use crate::storage::files::own_files::{OwnFiles, partial_name};
 use crate::storage::images::qcow2::Header;
-use crate::storage::images::qemu_img;
 use crate::storage::seed::layout;
 use crate::storage::writer_watch::WriterWatch;
 
@@ -214,7 +213,7 @@ impl Shared {
             let make =
                 || File::options().write(true).create_new(true).mode(PRIVATE).open(&seed.file);
             OwnFiles::of_host().make(&seed.file, || make().map(drop))?;
-            qemu_img::format(&seed.file, &wanted.format, wanted.bytes, wanted.backing.as_ref())?;
+            wanted.make(&seed.file)?;
             if wanted.format == "qcow2" {
                 layout::lay_out(&seed.file, &disk.outline, wanted.space)?;
                 layout::begin_use(&seed.file);

@@ -94,6 +94,24 @@ impl DirectFile {
         })
     }
 
+    /// As [`Self::zero`], but leaves alone the blocks that read as zeros already.
+    pub fn zero_data(&self, range: Range<u64>) -> io::Result<()> {
+        let has_data = |block: &[u8]| block != &[0; BLOCK][..block.len()];
+        with_aligned(ZEROS_BYTES.min((range.end - range.start) as usize), |buffer| {
+            for offset in range.clone().step_by(ZEROS_BYTES) {
+                let part = &mut buffer[..(range.end - offset).min(ZEROS_BYTES as u64) as usize];
+                self.read(offset, part)?;
+                let mut blocks = part.chunks(BLOCK).map(has_data);
+                let first = blocks.clone().position(|has_data| has_data);
+                if let Some((first, last)) = first.zip(blocks.rposition(|has_data| has_data)) {
+                    let [start, end] = [first, last + 1].map(|block| part.len().min(block * BLOCK));
+                    self.zero(offset + start as u64..offset + end as u64)?;
+                }
+            }
+            Ok(())
+        })
+    }
+
     pub fn flush(&self) -> io::Result<()> {
         self.direct.sync_data()
     }

@@ -5,7 +5,7 @@
 //! and a cluster that gets none stays a hole in the file. Such a cluster reads as zeros, so it would hide a
 //! backing file. A source therefore sends all of its outline to an overlay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -26,6 +26,9 @@ use crate::storage::copies::long_reads::write_stamp;
 /// The most ranges in all of a domain's outlines, which travel in its offer. They take a quarter of what an
 /// agent parses of another's request.
 const MAX_RANGES: usize = 4096;
+
+/// The gaps that an outline closes make the copy's file longer, by at most its data's length over this.
+const DATA_PER_GAP: u64 = 4;
 
 /// A source outlines only as much of a disk as it gets through in this time.
 const OUTLINE_TIME: Duration = Duration::from_secs(5);
@@ -104,22 +107,28 @@ fn stored_ranges(file: &File) -> io::Result<Vec<Range<u64>>> {
     }
 }
 
-/// Closes the smallest gaps. An overlay's would have to be filled from its base, so it loses its smallest
-/// ranges instead.
+/// Closes the smallest gaps, as far as that adds little to the copy's length, and then drops the smallest ranges.
+/// An overlay's gaps would have to be filled from its base, so none is closed.
 fn shorten(mut outline: Outline, limit: usize, is_overlay: bool) -> Outline {
-    if outline.len() <= limit {
-        return outline;
-    } else if is_overlay || limit == 0 {
-        outline.sort_by_key(|[start, end]| std::cmp::Reverse(end - start));
-        outline.truncate(limit);
-        outline.sort();
-        return outline;
-    }
-    let whole = [outline[0][0], outline[outline.len() - 1][1]];
-    let gaps = outline.windows(2).map(|pair| [pair[0][1], pair[1][0]]).collect();
-    let gaps = shorten(gaps, limit - 1, true);
-    let edges = Vec::from_iter([whole[0]].into_iter().chain(gaps.concat()).chain([whole[1]]));
-    edges.as_chunks().0.into()
+    let length = |[start, end]: &[u64; 2]| end - start;
+    let mut gaps = Vec::from_iter(outline.windows(2).map(|pair| [pair[0][1], pair[1][0]]));
+    gaps.sort_by_key(length);
+    gaps.truncate(if is_overlay { 0 } else { outline.len().saturating_sub(limit) });
+    let mut spare = Some(outline.iter().map(length).sum::<u64>() / DATA_PER_GAP);
+    let fits = |gap: &&[u64; 2]| {
+        spare = spare.and_then(|spare| spare.checked_sub(length(gap)));
+        spare.is_some()
+    };
+    let closed = BTreeSet::from_iter(gaps.iter().take_while(fits).map(|[start, _]| *start));
+    outline.dedup_by(|next, last| {
+        let is_closed = closed.contains(&last[1]);
+        last[1] = if is_closed { next[1] } else { last[1] };
+        is_closed
+    });
+    outline.sort_by_key(|range| std::cmp::Reverse(length(range)));
+    outline.truncate(limit);
+    outline.sort();
+    outline
 }
 
 /// On a destination: gives a blank image the clusters of an `outline`, if it is as `qemu-img create` makes
@@ -259,10 +268,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_outline_gains_its_smallest_gaps_and_an_overlays_loses_its_smallest_ranges() {
+    fn a_long_outline_gains_only_small_gaps_and_then_loses_its_smallest_ranges() {
         let outline = vec![[0, 5], [6, 7], [20, 30], [33, 35]];
+        assert_eq!(shorten(outline.clone(), 4, false), outline);
         assert_eq!(shorten(outline.clone(), 2, false), [[0, 7], [20, 35]]);
-        assert_eq!(shorten(outline.clone(), 1, false), [[0, 35]]);
+        assert_eq!(shorten(outline.clone(), 1, false), [[20, 35]]);
         assert_eq!(shorten(outline, 2, true), [[0, 5], [20, 30]]);
     }
 }

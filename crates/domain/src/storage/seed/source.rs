@@ -114,10 +114,14 @@ impl Seeding {
         tap::sweep(&mut monitor, (domain, qemu))?;
         check_readable(&mut monitor, domain, disks, is_under_job)?;
         let drives = monitor.qmp(domain, "query-block", json!({}))?;
-        let node_of = |Disk { alias, .. }: &Disk| {
+        let node_of = |Disk { alias, numbered, format, .. }: &Disk| {
             let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, alias))?;
             let (name, image) = (&drive["inserted"]["node-name"], &drive["inserted"]["image"]);
-            Some(Node { name: name.as_str()?.into(), bytes: image["virtual-size"].as_u64()? })
+            let (name, bytes) = (name.as_str()?.to_owned(), image["virtual-size"].as_u64()?);
+            // A raw image has nothing below it, and may have no node of its format.
+            let own = numbered.first().filter(|_| format != "raw");
+            let image = own.map_or(name.clone(), |(index, _)| format!("libvirt-{index}-format"));
+            Some(Node { name, image, bytes })
         };
         let missing = || decant_libvirt::Error::Monitor("one of its disks has gone".into());
         let nodes = disks.iter().map(node_of).collect::<Option<_>>().ok_or_else(missing)?;

@@ -44,6 +44,8 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Node {
     /// The node through which the guest reaches it.
     pub name: String,
+    /// The node that is read. It lies below any filter, since a read through `copy_on_read` writes.
+    pub image: String,
     pub bytes: u64,
 }
 
@@ -190,7 +192,7 @@ impl Tap {
         self.nodes.iter().enumerate().try_for_each(|(disk, node)| {
             let name = export_name(disk);
             let export = json!({
-                "type": "nbd", "id": name, "name": name, "node-name": node.name, "allocation-depth": true,
+                "type": "nbd", "id": name, "name": name, "node-name": node.image, "allocation-depth": true,
             });
             self.qmp(session, "block-export-add", export)
         })

@@ -13,6 +13,7 @@ use tempfile::TempDir;
 use super::layout::{is_unused, lay_out, outline};
 use super::reader::Reader;
 use super::writer::Writer;
+use crate::storage::copies::space::thin_volume;
 use crate::storage::nbd::{Client, Pool};
 
 const KIB: u64 = 1 << 10;
@@ -231,4 +232,35 @@ fn a_writer_gives_qemu_no_data_for_a_cluster_whose_zeros_are_in_flight() {
     });
     writer.flush().unwrap();
     assert_eq!(home.contents("copy")[..4096], [1; 4096]);
+}
+
+#[test]
+fn a_thin_volume_takes_only_its_data_unless_its_pool_shows_old_data_on_debians_kernel() {
+    decant_nested::test("", || {
+        let home = Home(tempfile::tempdir_in("/dev/shm").unwrap());
+        home.run("modprobe -a crc32c_generic loop dm_thin_pool");
+        for (n, features, taken) in [(0, "0", 128 * KIB), (1, "1 skip_block_zeroing", 4 * MIB)] {
+            home.run(&format!(
+                "truncate -s 8M metadata{n}; yes | head -c 8M >data{n}
+                 create() {{ dmsetup --noudevsync create $1 --table \"$2\"; }}
+                 loops=\"$(losetup -f --show metadata{n}) $(losetup -f --show data{n})\"
+                 create pool{n} \"0 16384 thin-pool $loops 128 0 {features}\"
+                 dmsetup message pool{n} 0 create_thin 0
+                 create volume{n} '0 8192 thin /dev/dm-{} 0'",
+                2 * n
+            ));
+            let open = || writable(format!("/dev/dm-{}", 2 * n + 1).as_ref());
+            let writer = Writer::open(4 * MIB, Some((open(), "raw")), None, None).unwrap();
+            writer.write(MIB, &[5; 8192]).unwrap();
+            writer.zero(0..MIB + 4 * KIB).unwrap();
+            writer.zero(MIB + 8 * KIB..4 * MIB).unwrap();
+            // As a mirror would, later.
+            writer.write(3 * MIB, &[5; 4096]).unwrap();
+            writer.flush().unwrap();
+            let mut all = vec![0; 4 * MIB as usize];
+            writer.read(0, &mut all).unwrap();
+            assert_eq!(all.iter().filter(|&&byte| byte != 0).count(), 8192, "{features}");
+            assert_eq!(thin_volume(&open()).unwrap().unwrap().mapped_bytes, taken, "{features}");
+        }
+    });
 }

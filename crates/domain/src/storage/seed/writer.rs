@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use super::direct::DirectFile;
 use super::tables::{Geometry, Place, Run, extend};
+use crate::storage::copies::space::thin_volume;
 use crate::storage::nbd::{Client, Pool};
 
 /// An image that is more fragmented has the rest written by QEMU.
@@ -46,11 +47,13 @@ pub(crate) struct Writer {
 struct Mapped {
     file: DirectFile,
     runs: Vec<Run>,
+    /// Whether it is a thin volume, where zeros take space, and what reads as zeros stays so beside a write.
+    is_thin: bool,
 }
 
 /// Where a part of a request goes.
 enum Way<'a> {
-    File(&'a DirectFile, u64),
+    File(&'a Mapped, u64),
     Qemu(&'a Pool),
 }
 
@@ -117,7 +120,7 @@ impl Writer {
         let (mapped, mut at) = (self.mapped.read(), range.start);
         let export = || self.export.as_ref().map(Way::Qemu).ok_or(io::ErrorKind::Unsupported);
         while at < range.end {
-            let next = mapped.as_ref().and_then(|Mapped { file, runs }| {
+            let next = mapped.as_ref().and_then(|file @ Mapped { runs, .. }| {
                 Some((file, runs.get(runs.partition_point(|run| run.range.end <= at))?))
             });
             let (way, end) = match next {
@@ -148,7 +151,8 @@ impl Mapped {
                 runs.len() < MAX_RUNS
             })?;
         }
-        Ok(Self { file, runs })
+        let is_thin = thin_volume(&file.cached)?.is_some_and(|volume| volume.zeroes_chunks);
+        Ok(Self { file, runs, is_thin })
     }
 }
 
@@ -159,7 +163,7 @@ impl DiskReader for Writer {
 
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         self.split(offset..offset + into.len() as u64, |way, range, part| match way {
-            Way::File(file, offset) => file.read(offset, &mut into[part]),
+            Way::File(Mapped { file, .. }, offset) => file.read(offset, &mut into[part]),
             Way::Qemu(pool) => pool.lend(|client| client.read_into(range.start, &mut into[part])),
         })
     }
@@ -168,7 +172,7 @@ impl DiskReader for Writer {
 impl DiskWriter for Writer {
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.split(offset..offset + data.len() as u64, |way, range, part| match way {
-            Way::File(file, offset) => file.write(offset, &data[part]),
+            Way::File(Mapped { file, .. }, offset) => file.write(offset, &data[part]),
             Way::Qemu(pool) => {
                 // A disk with `detect_zeroes` makes a zero write of such data.
                 let is_zeros = data[part.clone()].iter().all(|&byte| byte == 0);
@@ -180,7 +184,10 @@ impl DiskWriter for Writer {
 
     fn zero(&self, range: Range<u64>) -> io::Result<()> {
         self.split(range, |way, range, part| match way {
-            Way::File(file, offset) => file.zero(offset..offset + part.len() as u64),
+            Way::File(Mapped { file, is_thin, .. }, offset) => {
+                let range = offset..offset + part.len() as u64;
+                if *is_thin { file.zero_data(range) } else { file.zero(range) }
+            }
             Way::Qemu(pool) => {
                 self.change_by_qemu(pool, (range.clone(), true), |client| client.zero(range))
             }
