@@ -17,7 +17,7 @@ use decant_vmm::Error;
 
 pub(crate) const DEFINITION_DIR: &str = "/etc/libvirt/qemu";
 /// Has a link to the definition of each domain that starts when the host boots.
-const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
+pub(crate) const AUTOSTART_DIR: &str = "/etc/libvirt/qemu/autostart";
 const CHECKPOINT_DIR: &str = "/var/lib/libvirt/qemu/checkpoint";
 const REFUSED_DIR: &str = "/var/lib/libvirt/decant/refused";
 const REFUSED_CHECKPOINT_DIR: &str = "/var/lib/libvirt/decant/refused-checkpoints";
@@ -114,7 +114,7 @@ pub fn lock(domain: &Domain) -> Result<(), Error> {
     if Stamp::of(domain)? == Stamp::Absent {
         return Ok(());
     }
-    let locked = replace_with_directory(&draft_of(domain));
+    let locked = crate::with_room(|| replace_with_directory(&draft_of(domain)));
     locked.map_err(|error| Error::failed("have its definition locked", error))
 }
 
@@ -380,7 +380,7 @@ pub fn check_no_managed_save(domain: &Domain) -> Result<(), String> {
 /// Keeps a definition that libvirt has refused, for an operator to mend. Says where.
 pub(crate) fn keep_refused(domain: &Domain, xml: &str) -> io::Result<PathBuf> {
     let path = xml_file(REFUSED_DIR, domain);
-    durable::replace(&path, xml.as_bytes(), PRIVATE).map(|()| path)
+    crate::with_room(|| durable::replace(&path, xml.as_bytes(), PRIVATE)).map(|()| path)
 }
 
 /// Counts the definitions that libvirt has refused, of domains that still have none here.

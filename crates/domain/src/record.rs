@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::definition::Stamp;
+use crate::destination::autostart::Origin;
 use crate::machine::Ledger;
 use crate::storage::files::owners::DiskOwner;
 use crate::storage::proven_files::ProvenFiles;
@@ -46,6 +47,9 @@ pub struct Record {
     pub regions: Vec<Region>,
     /// Whether the domain starts when its host boots.
     pub autostart: bool,
+    /// Set once a destination has seen to that, before the resume.
+    #[serde(default)]
+    pub autostart_origin: Option<Origin>,
     #[serde(default)]
     pub disk_owners: Vec<DiskOwner>,
     /// How many disks a source mirrors. Each may have a job and a node in its QEMU.
@@ -127,6 +131,7 @@ impl Record {
             process: qemu.identity().map_err(|_| Error::Exited)?,
             regions: Vec::new(),
             autostart: false,
+            autostart_origin: None,
             disk_owners: Vec::new(),
             mirrored_disks: 0,
             keeps_definition: false,

@@ -97,6 +97,7 @@ pub(crate) fn forget_unknown(uuid: Uuid) -> io::Result<()> {
 
 /// Removes the links that a power cut has left dangling, and the room that was kept for their definitions.
 pub(crate) fn remove_remains() {
+    super::autostart::remove_remains();
     for path in entries(DEFINITION_DIR) {
         let owner = match path.extension() == Some(ROOM.as_ref()) {
             true => uuid_in(&path),

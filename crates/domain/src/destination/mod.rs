@@ -8,6 +8,7 @@
 
 mod added_disks;
 pub(crate) mod admission;
+pub(crate) mod autostart;
 mod define;
 mod ending;
 pub(crate) mod fleeting;

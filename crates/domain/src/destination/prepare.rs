@@ -22,7 +22,7 @@ use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::guest_state::state_copies;
 use crate::metadata::Belongings;
-use crate::record::{Record, Side};
+use crate::record::{Pause, Record, Side};
 use crate::recovery::notes::Entered;
 use crate::storage::arriving::ArrivingDisks;
 use crate::storage::files::owners::{DiskOwner, OwnersBeforePrepare};
@@ -173,27 +173,14 @@ impl Arrival {
             }
         };
         let record = Record {
-            name: domain.name.clone(),
-            uuid: domain.uuid.to_string(),
-            process: process.identity().map_err(|_| Error::Exited)?,
             regions,
             autostart: offer.autostart,
             disk_owners,
-            mirrored_disks: 0,
-            keeps_definition: false,
-            stamp: None,
-            stamp_to_replace: None,
-            is_settled: false,
-            is_defined: false,
-            has_resumed: false,
-            log_at_finish: None,
-            max_downtime_ms: None,
             is_sealed,
-            replaced_definition: None,
             proven: prepared.proven.clone(),
             stays_paused: offer.is_paused(),
-            is_suspended: false,
             side: Side::Destination { may_have_run: false },
+            ..Record::of_source(domain, &process, Pause::None)?
         };
         let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
         let belongings = Belongings { definition, checkpoints, prepared_xml: Some(live) };

@@ -13,6 +13,7 @@ use parking_lot::MutexGuard;
 use rustix::process::{Signal, pidfd_send_signal};
 use serde_json::json;
 
+use super::autostart::{self, Origin};
 use super::{Arrival, Carrier, Waiting, added_disks, ending, fleeting, seal};
 use crate::carrier::backends;
 use crate::carrier::protection::Protection;
@@ -395,18 +396,34 @@ impl Runner<'_> {
             activation::forestall_abort(connection, domain)?;
         }
         before_resume(copy, connection)?;
-        flash::store(connection, copy, &arrival.flash()?)
+        flash::store(connection, copy, &arrival.flash()?)?;
+        if copy.autostart && connection.is_persistent(domain)? {
+            let origin =
+                copy.record().autostart_origin.unwrap_or_else(|| autostart::origin(domain));
+            copy.change(|record| Record { autostart_origin: Some(origin), ..record })?;
+            if origin == Origin::Move {
+                autostart::lend(connection, domain)
+                    .map_err(|error| format!("its autostart cannot be set: {error}"))?;
+            }
+        }
+        Ok(())
     }
 
-    /// Autostart comes only now, or a reboot in postcopy could boot a second copy.
+    /// Autostart outlasts a boot only from now on, or a reboot in postcopy could boot a second copy.
     fn settle(&mut self) -> Result<(), Trouble> {
         let Arrival { copy, definer, protection, .. } = self.arrival;
         let end_job = || Protection::end(protection, copy);
         let refusal = definer.keep(self.connection()?, end_job)?;
         // A blocker that came back at a power cut would bar the domain's autostart.
         _ = start_blocker::sync();
+        let has_autostart = copy.record().autostart_origin.is_some();
+        if refusal.is_none() && has_autostart {
+            autostart::make_lasting(&copy.domain)?;
+            definition::sync()?;
+        }
         end_job()?;
-        if refusal.is_none() {
+        // Someone else, or an earlier release, has resumed the guest.
+        if refusal.is_none() && !has_autostart {
             copy.set_autostart(true)?;
         }
         self.refusal = refusal.or(self.give_checkpoints()?);
@@ -422,6 +439,7 @@ impl Runner<'_> {
     fn hand_back(&mut self, runs: bool) -> Result<(), Trouble> {
         let Arrival { copy, definer, .. } = self.arrival;
         let (domain, connection) = (&copy.domain, self.connection()?);
+        autostart::take_back(connection, domain)?;
         definer.release();
         copy.libvirt.tidy(domain);
         // Recovery leaves the blocker of a paused QEMU up, and a guest may arrive so.
