@@ -372,6 +372,12 @@ pub enum Openstack {
         #[arg(long, value_enum, value_delimiter = ',')]
         #[arg(default_value = "source-agent,destination-agent,proxy,nova-compute")]
         victims: Vec<openstack::faults::Victim>,
+        /// What strikes the block migrations of the part `losses`
+        #[arg(long, value_enum, value_delimiter = ',')]
+        #[arg(
+            default_value = "cut,guest-off,source-qemu,destination-qemu,source-agent,destination-agent,destination-host,source-host"
+        )]
+        faults: Vec<openstack::losses::Fault>,
         /// Print the summary as one JSON object
         #[arg(long)]
         json: bool,

@@ -116,10 +116,10 @@ fn execute(command: Command) -> Result<ExitCode> {
             print(&report, report.moves.ok, json)
         }
         Command::Openstack {
-            other: Some(Openstack::Faults { parts, victims, json, testbed }),
+            other: Some(Openstack::Faults { parts, victims, faults, json, testbed }),
             ..
         } => {
-            let summary = openstack::faults::run(&parts, &victims, testbed.options()?)?;
+            let summary = openstack::faults::run(&parts, (&victims, &faults), testbed.options()?)?;
             print(&summary, summary.ok, json)
         }
         Command::Bench { other: Some(Bench::Copy { settings, json, testbed }), .. } => {

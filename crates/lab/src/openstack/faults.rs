@@ -9,6 +9,7 @@ use decant_api::Phase;
 use serde::Serialize;
 
 use super::cloud::{Cloud, LOCAL_DISKS, Mover, POSTCOPY};
+use super::losses::{self, Fault, Trial};
 use super::server::{Move, Record, Server};
 use crate::clock::{self, Seconds};
 use crate::libvirt::side_by_side;
@@ -38,6 +39,8 @@ pub enum Part {
     Kills,
     /// A block migration that is aborted, and one that completes
     Block,
+    /// Block migrations under `--faults`, at each step. It needs a debug build of `decant`
+    Losses,
 }
 
 /// What is killed.
@@ -95,6 +98,7 @@ pub struct Summary {
     /// The steps other than kills that went as they must.
     passed: Vec<&'static str>,
     kills: Vec<Kill>,
+    trials: Vec<Trial>,
     guest_checks: u64,
     errors: Vec<String>,
 }
@@ -107,7 +111,11 @@ struct Run<'a> {
 }
 
 /// Starts a cloud, and goes through `parts`.
-pub fn run(parts: &[Part], victims: &[Victim], options: Options) -> Result<Summary> {
+pub fn run(
+    parts: &[Part],
+    (victims, faults): (&[Victim], &[Fault]),
+    options: Options,
+) -> Result<Summary> {
     let cloud = Cloud::start(LINK_GBIT, Options { compression: false, ..options })?;
     let mut run = Run { cloud: &cloud, summary: Summary::default(), servers_created: 0 };
     for part in parts {
@@ -115,12 +123,15 @@ pub fn run(parts: &[Part], victims: &[Victim], options: Options) -> Result<Summa
             Part::Steering => run.steer(),
             Part::Kills => run.kill_each(victims),
             Part::Block => run.migrate_blocks(),
+            Part::Losses => run.strike_each(faults),
         };
         run.note(format_args!("{part:?}"), outcome.and(cloud.delete_servers()));
     }
 
     let mut summary = run.summary;
     summary.errors.extend(summary.kills.iter().filter_map(|it| it.violation(&summary.kills)));
+    let wrong = summary.trials.iter().filter(|trial| !trial.is_right());
+    summary.errors.extend(wrong.map(|trial| format!("wrong: {trial}")));
     summary.errors.extend(cloud.rig.testbed.log.read().mishaps.clone());
     summary.ok = summary.errors.is_empty();
     Ok(summary)
@@ -172,6 +183,17 @@ impl<'a> Run<'a> {
         server.expect_on(it.to)?;
         self.add(server.finish()?)?;
         self.pass("a block migration", &it, Some(Phase::Completed))
+    }
+
+    fn strike_each(&mut self, faults: &[Fault]) -> Result<()> {
+        losses::prepare(self.cloud)?;
+        for &fault in faults {
+            let trials = losses::strike(self.cloud, fault);
+            let outcome = trials.map(|trials| self.summary.trials.extend(trials));
+            self.note(format_args!("{fault:?}"), outcome);
+            self.cloud.delete_servers()?;
+        }
+        Ok(())
     }
 
     fn kill_each(&mut self, victims: &[Victim]) -> Result<()> {
@@ -325,8 +347,10 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.passed.iter().try_for_each(|step| writeln!(f, "{step}: ok"))?;
         self.kills.iter().try_for_each(|kill| writeln!(f, "{kill}"))?;
+        self.trials.iter().try_for_each(|trial| writeln!(f, "{trial}"))?;
         self.errors.iter().try_for_each(|error| writeln!(f, "{error}"))?;
         let verdict = if self.ok { "ok" } else { "FAILED" };
-        write!(f, "{verdict}: {} kills, {} guest checks", self.kills.len(), self.guest_checks)
+        let kills = self.kills.len() + self.trials.len();
+        write!(f, "{verdict}: {kills} faults, {} guest checks", self.guest_checks)
     }
 }

@@ -7,6 +7,7 @@
 mod cloud;
 pub mod drains;
 pub mod faults;
+pub mod losses;
 mod moves;
 mod node;
 mod server;

@@ -113,7 +113,7 @@ impl<'a> Node<'a> {
     /// A failed move leaves its port behind, and Open vSwitch in user space would never read a new
     /// tap of that name. That is so whoever moves the server.
     pub fn remove_stale_ports(&self) -> Result<()> {
-        self.sh("for port in $(ovs-vsctl list-ports br-int | grep ^tap); do
+        self.sh("for port in $(ovs-vsctl --timeout 5 list-ports br-int | grep ^tap); do
                      [ -e /sys/class/net/$port ] || ovs-vsctl del-port $port
                  done")
             .map(drop)

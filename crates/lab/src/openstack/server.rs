@@ -69,12 +69,7 @@ impl<'a> Server<'a> {
         let id = cloud.openstack(&format!(
             "server create -f value -c id --flavor small --image {name} --port {port} --host {host} {name}"
         ))?;
-        let server = cloud.retry(&format!("{name} to be built"), || {
-            let server = cloud.nova(&format!("servers/{id}"))?["server"].take();
-            ensure!(server["status"] != "BUILD", "{server}");
-            Ok(server)
-        })?;
-        ensure!(server["status"] == "ACTIVE", "{name} did not start: {}", server["fault"]);
+        let domain = await_built(cloud, &id)?;
         // Open vSwitch can take a new tap down (K43). decant has no part in a boot, and mends no such tap.
         cloud.node(host).sh(&format!("ip link set tap{} up", &port[..11]))?;
         let linux = cloud.node(CONTROLLER).host.enter(|| {
@@ -82,29 +77,16 @@ impl<'a> Server<'a> {
             let connect = || Ok(TcpStream::connect_timeout(&place, timeout)?);
             Linux::watch(address, follow(cloud.retry(&format!("{name} to boot"), connect)?)?)
         })?;
-        let domain = text(&server["OS-EXT-SRV-ATTR:instance_name"]);
         Ok(Self { cloud, id, port, domain, host, linux })
     }
 
     /// Has the client order a live migration to the other host.
     pub fn migrate(&self) -> Result<Move<'a>> {
-        let Self { cloud, id: server, domain, host: from, .. } = self;
-        let to = COMPUTES[usize::from(*from == COMPUTES[0])];
-        let after_epoch = by_decant(cloud, from, domain).map_or(0, |it| it.epoch);
-        cloud.node(to).remove_stale_ports()?;
-        cloud.openstack(&format!("server migrate --live-migration --host {to} {server}"))?;
-        let id = migrations(cloud, server)?.iter().filter_map(|it| it["id"].as_u64()).max();
-        let (server, domain, id) = (server.clone(), domain.clone(), id.context("no migration")?);
-        Ok(Move { cloud, server, domain, id, after_epoch, from, to })
+        Move::start(self.cloud, &self.id, &self.domain, self.host)
     }
 
     pub fn record(&self) -> Result<Record> {
-        let server = self.cloud.nova(&format!("servers/{}", self.id))?["server"].take();
-        Ok(Record {
-            status: text(&server["status"]),
-            host: text(&server["OS-EXT-SRV-ATTR:host"]),
-            task: server["OS-EXT-STS:task_state"].as_str().map(String::from),
-        })
+        record_of(self.cloud, &self.id)
     }
 
     /// Each host that has a QEMU for it, and the state that its libvirt gives.
@@ -137,7 +119,18 @@ impl<'a> Server<'a> {
     }
 }
 
-impl Move<'_> {
+impl<'a> Move<'a> {
+    /// Has the client order a live migration of a server to the other host.
+    pub fn start(cloud: &'a Cloud, server: &str, domain: &str, from: &'static str) -> Result<Self> {
+        let to = COMPUTES[usize::from(from == COMPUTES[0])];
+        let after_epoch = by_decant(cloud, from, domain).map_or(0, |last| last.epoch);
+        cloud.node(to).remove_stale_ports()?;
+        cloud.openstack(&format!("server migrate --live-migration --host {to} {server}"))?;
+        let id = migrations(cloud, server)?.iter().filter_map(|known| known["id"].as_u64()).max();
+        let (server, domain, id) = (server.into(), domain.into(), id.context("no migration")?);
+        Ok(Self { cloud, server, domain, id, after_epoch, from, to })
+    }
+
     /// Nova's word for it, such as `running` or `completed`.
     pub fn status(&self) -> Result<String> {
         let all = migrations(self.cloud, &self.server)?;
@@ -213,6 +206,26 @@ impl Move<'_> {
         let log = self.cloud.node(self.from).log("proxy").unwrap_or_default();
         log.lines().last().unwrap_or("the proxy has logged nothing").into()
     }
+}
+
+/// Waits until a new server runs, and gives its name in libvirt.
+pub fn await_built(cloud: &Cloud, id: &str) -> Result<String> {
+    let server = cloud.retry(&format!("{id} to be built"), || {
+        let server = cloud.nova(&format!("servers/{id}"))?["server"].take();
+        ensure!(server["status"] != "BUILD", "{server}");
+        Ok(server)
+    })?;
+    ensure!(server["status"] == "ACTIVE", "{id} did not start: {}", server["fault"]);
+    Ok(text(&server["OS-EXT-SRV-ATTR:instance_name"]))
+}
+
+pub fn record_of(cloud: &Cloud, id: &str) -> Result<Record> {
+    let server = cloud.nova(&format!("servers/{id}"))?["server"].take();
+    Ok(Record {
+        status: text(&server["status"]),
+        host: text(&server["OS-EXT-SRV-ATTR:host"]),
+        task: server["OS-EXT-STS:task_state"].as_str().map(String::from),
+    })
 }
 
 /// The latest move of a domain that a host's agent has reported.
