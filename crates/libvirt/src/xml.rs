@@ -1,11 +1,17 @@
 //! A domain's XML: what it says, and the few changes that a destination makes to it.
 
+mod restoring;
+
 use roxmltree::{Document, Node, ParsingOptions};
 
 use crate::writer::{Edits, escaped};
 use crate::{Domain, Error};
 
 pub(crate) const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
+
+/// The attributes by which a part of the RAM is shared, whatever `<memoryBacking>` says.
+const OWN_ACCESS: [(&str, &str); 2] =
+    [("cpu/numa/cell", "memAccess"), ("devices/memory", "access")];
 
 /// A domain with 255 disks has about 5,000.
 const MAX_NODES: u32 = 100_000;
@@ -201,8 +207,11 @@ impl<'a> DomainXml<'a> {
         edits.remove(self.all("qemu:commandline/qemu:env"));
         if let Some(backing) = self.all("memoryBacking/hugepages").find_map(|it| it.parent()) {
             edits.remove(self.all("memoryBacking/source").chain(self.all("memoryBacking/access")));
-            self.all("cpu/numa/cell").for_each(|cell| edits.remove_attribute(cell, "memAccess"));
-            self.all("devices/memory").for_each(|dimm| edits.remove_attribute(dimm, "access"));
+            // Nova removes `<access>` from each call's XML, and relies on its cells' own attribute.
+            for (path, name) in OWN_ACCESS {
+                let private = self.all(path).filter(|part| part.attribute(name) != Some("shared"));
+                private.for_each(|part| edits.remove_attribute(part, name));
+            }
             edits.append(backing, "<access mode='shared'/>");
         }
         self.preloading(edits, library)

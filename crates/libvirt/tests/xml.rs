@@ -101,6 +101,63 @@ fn huge_pages_are_made_shared_and_nothing_piles_up() {
     }
 }
 
+/// A server with huge pages, a TPM and an overlay, whose cell has that attribute.
+fn server(backing: &str, access: &str) -> String {
+    format!(
+        "<domain><memoryBacking><hugepages/>{backing}</memoryBacking><cpu><numa><cell{access}/></numa></cpu>\
+         <devices><tpm><backend type='emulator'/></tpm><disk><driver type='qcow2'/><source file='/top'/>\
+         <target dev='vda'/></disk></devices></domain>"
+    )
+}
+
+fn parsed(xml: &str) -> DomainXml<'_> {
+    DomainXml::parse(xml).unwrap()
+}
+
+#[test]
+fn a_cell_stays_shared_by_its_own_attribute() {
+    let defined = server("", " memAccess='shared'");
+    assert!(parsed(&defined).with_preload(LIBRARY).contains("<cell memAccess='shared'/>"));
+
+    let (live, sent) = (server("<access mode='shared'/>", ""), server("", ""));
+    let origin = (&parsed(&live), &parsed(&defined));
+    assert_eq!(parsed(&sent).with_cells_as_defined(origin), defined);
+}
+
+#[test]
+fn a_definition_that_is_made_of_a_moved_domain_is_the_one_that_it_had() {
+    let memfd = "<access mode='private'/><source type='memfd'/>";
+    for defined in [server("", " memAccess='shared'"), server(memfd, " memAccess='private'")] {
+        let live = parsed(&defined).with_closed_chains(|_| Some(&[]));
+        let live = parsed(&parsed(&live).with_preload(LIBRARY)).with_persistent_tpm();
+        let origin = (&parsed(&live), &parsed(&defined));
+        let sent = parsed(&live).without_preload(&[LIBRARY]);
+        assert_eq!(parsed(&sent).without_edits_of_moves(origin, |_| false), defined);
+    }
+}
+
+#[test]
+fn only_a_copied_disk_keeps_the_backing_file_that_its_running_domain_lists() {
+    let defined = server("", "");
+    let base = "<backingStore><source file='/base'/><backingStore/></backingStore><target";
+    let live = defined.replace("<target", base);
+    let origin = (&parsed(&live), &parsed(&defined));
+    assert_eq!(parsed(&live).without_edits_of_moves(origin, |_| false), defined);
+    assert_eq!(parsed(&live).without_edits_of_moves(origin, |_| true), live);
+}
+
+#[test]
+fn a_definition_keeps_what_its_caller_or_its_owner_has_asked_for() {
+    let plain = server("", "");
+    let asked =
+        parsed(&server("<access mode='shared'/>", " memAccess='shared'")).with_persistent_tpm();
+    let asked = parsed(&asked).with_closed_chains(|_| Some(&[]));
+    for own in [&plain, &asked] {
+        let origin = (&parsed(own), &parsed(own));
+        assert_eq!(parsed(&asked).without_edits_of_moves(origin, |_| false), asked);
+    }
+}
+
 #[test]
 fn what_is_untested_or_reaches_into_the_host_is_refused_by_name() {
     let device = |xml| edited("</devices>", &format!("{xml}</devices>"));

@@ -6,11 +6,11 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Outgoing};
-use decant_api::proxy::Order;
+use decant_api::proxy::{Copies, Order};
 use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::{Description, Libvirt, Orderer, Request};
 use decant_http::AgentClient;
-use decant_libvirt::{PauseReason, State};
+use decant_libvirt::{Domain, DomainXml, PauseReason, State, XmlView};
 use decant_trust::Principal;
 
 use super::{RETRY_INTERVAL, invalid};
@@ -73,6 +73,7 @@ impl Agent {
             parameters: parameters(order, max_downtime_ms.map_err(internal)?, timeout_ms(libvirt)),
             timed_by_controller: false,
         };
+        let order = &without_edits_of_moves(libvirt, &domain, order).map_err(invalid)?;
         let mut call = Call { agent: self, libvirt, peers, order, attempt };
         match (call.start(MigrationEngine::Decant), &order.stream) {
             (Err(StartError::CannotCarry(CannotCarry(why))), Some(_)) => {
@@ -187,6 +188,33 @@ impl Call<'_> {
         }
         Err(last.into())
     }
+}
+
+/// The order, less what its caller has copied from the running domain that an earlier move has put there.
+fn without_edits_of_moves(
+    libvirt: &Libvirt,
+    domain: &Domain,
+    order: &Order,
+) -> Result<Order, decant_libvirt::Error> {
+    let mut connection = libvirt.connect()?;
+    let Some(defined) = connection.definition(domain)? else { return Ok(order.clone()) };
+    let live = connection.xml(domain, XmlView::Live)?;
+    let (live, defined) = (&DomainXml::parse(&live)?, &DomainXml::parse(&defined)?);
+    let is_copied = |target: &str| match &order.copies {
+        Copies::None => false,
+        Copies::Whole(disks) | Copies::Top(disks) => {
+            disks.is_empty() || disks.iter().any(|disk| disk == target)
+        }
+    };
+    let (origin, mut order) = ((live, defined), order.clone());
+    // XML that does not parse is refused later, in libvirt's words.
+    if let Some(Ok(xml)) = order.destination_xml.as_deref().map(DomainXml::parse) {
+        order.destination_xml = Some(xml.with_cells_as_defined(origin));
+    }
+    if let Some(Ok(xml)) = order.persistent_xml.as_deref().map(DomainXml::parse) {
+        order.persistent_xml = Some(xml.without_edits_of_moves(origin, is_copied));
+    }
+    Ok(order)
 }
 
 fn timeout_ms(libvirt: &Libvirt) -> u64 {
