@@ -78,7 +78,7 @@ class Domain:
         return [base64.b64encode(it.read_bytes()).decode() for it in newest]
 
     def take_in(self, source: str) -> str:
-        """Follows docs/disks.md for a destination that has lost power, and has a guest's disks and no definition. Says whose state it used."""
+        """Follows docs/lost-guests.md for a destination that has lost power, and has a guest's disks and no definition. Says whose state it used."""
         with urllib.request.urlopen(f"http://{self.fleet.hosts[source]}:{STATE_PORT}/{self.name}", timeout=10) as answer:
             kept = json.load(answer)
         has_own = self.last_write() > kept["last_write"]

@@ -343,28 +343,18 @@ class Move:
         domain.check_backups(has_died=ending == "died")
 
     def recover(self, home: Host) -> str:
-        """Starts a lost guest as docs/disks.md says: a destination that lost power, and has no definition, is given the source's."""
+        """Starts a lost guest as docs/lost-guests.md says: a destination that lost power, and has no definition, is given the source's."""
         if home in self.dark and home is self.destination and home.state(self.name) == "undefined":
             self.define_as_kept(home)
         # A source that has lost power must first learn that the guest never ran elsewhere.
         wait(lambda: any(not self.domain.start(it) for it in self.hosts.values()), 60)
         if self.domain.host.qemu(self.name):
             return ""
-        # Only the destination knew that, and has forgotten it. So the operator renames the source's files back.
+        # Only the destination knew that, and has forgotten it. So the operator gives the guest back to its source.
         if home is self.source and self.destination in self.dark and (self.outcome.was_committed or FINISH in self.calls_seen):
-            self.kinds.add("files renamed back by hand")
-            for aside in home.path(IMAGES).glob(f"{self.name}-*.decant-old-*"):
-                aside.rename(aside.with_suffix(""))
-            self.rename_state_back(home)
-            self.define_as_kept(home)
+            self.kinds.add("taken back by an operator")
+            home.sh(f"{DECANT} vm resolve {self.name} --resume --local")
         return self.domain.start(home)
-
-    def rename_state_back(self, host: Host) -> None:
-        """libvirt would make blank variables and a new TPM in place of those that the agent has renamed."""
-        for path in map(host.path, (self.domain.variables, self.domain.tpm)):
-            for aside in sorted(path.parent.glob(f"{path.name}.decant-old-*"))[-1:]:
-                if not path.exists():
-                    aside.rename(path)
 
     def define_as_kept(self, host: Host) -> None:
         kept = [*self.source.path("/etc/libvirt/qemu").glob(f"{self.name}.xml"), *self.source.path("/var/lib/libvirt/decant/files").glob(f"{self.name}.xml.*")]

@@ -39,7 +39,8 @@ def test():
     open(f"{a.dir}/agent.toml", "w").write(config)
     a.boot()
     if is_kept:
-        wait(lambda: not os.listdir(f"{a.dir}/var/lib/libvirt/decant/ledger"), 30, "the agent to ask")
+        wait(lambda: '"id":null' in a.sh("grep -h { /var/lib/libvirt/decant/ledger/*-* | tail -n 1"), 30, "the agent to ask")
+        a.virsh("start web", check=False)
         return [] if a.state().startswith("shut off") else [f"on a it is {a.state()}"]
     return [] if wait(lambda: a.state() == "undefined", 30) else [f"the source keeps its definition: {a.state()}"]
 

@@ -1,9 +1,8 @@
 //! A source's migration job in libvirt.
 //!
-//! Begin is never called once the guest's disks have been handed over. Newer libvirts activate every
-//! block node there, which would take the disks back from the host that runs the guest. So from the
-//! pause on libvirtd itself keeps the job open, whatever becomes of the agent. A job that is lost with
-//! libvirtd stays lost, and only the [resume blocker](crate::resume_blocker) then holds the copy.
+//! From the pause on libvirtd itself keeps the job open, whatever becomes of the agent. A job that is lost with
+//! libvirtd is opened again, unless [Begin would take the disks back](begin_activates) from the host that runs
+//! the guest. Only the [resume blocker](crate::resume_blocker) then holds the copy.
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -17,8 +16,9 @@ use serde_json::json;
 use crate::carrier::qemu_tls;
 use crate::guest_events::watch::Watch;
 use crate::machine::source as machine;
-use crate::workarounds::tpm_placeholder;
-use crate::{DiskOwner, Libvirt};
+use crate::storage::images::activation;
+use crate::workarounds::{begin_activates, tpm_placeholder};
+use crate::{DiskOwner, Libvirt, read_status};
 
 /// The flags with which a job is opened and ended.
 pub const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
@@ -26,11 +26,16 @@ pub const JOB: u32 = flags::LIVE | flags::CHANGE_PROTECTION;
 /// How long libvirt is given to notice that a QEMU has ended.
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a job that could not be opened again is left alone.
+const REOPEN_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The connection that has a domain's job. Dropping it ends the job once libvirtd notices, and resumes nothing.
 pub struct Job {
     connection: Connection,
-    /// Whether Begin was called on this connection.
-    has_begun: bool,
+    /// What this connection is, while it is open.
+    kind: machine::Job,
+    /// When [`Self::may_reopen`] last looked at libvirtd.
+    looked_at: Option<Instant>,
     /// Hangs the job up if libvirt needs it for [an event of the guest's](crate::guest_events).
     watch: Option<Arc<Watch>>,
 }
@@ -45,7 +50,7 @@ impl Job {
     ) -> Result<(Self, Begun), Error> {
         let mut connection = connect(libvirt, domain)?;
         let begun = connection.begin_with(domain, parameters, JOB | flags)?;
-        Ok((Self { connection, has_begun: true, watch: None }, begun))
+        Ok((Self { connection, kind: machine::Job::Open, looked_at: None, watch: None }, begun))
     }
 
     pub fn start_watch(&mut self, libvirt: &Libvirt, domain: &Domain) -> Result<(), Error> {
@@ -55,11 +60,10 @@ impl Job {
     /// Opens a job on a running domain that is not leaving, only to keep changes out. As an offline
     /// migration's, it is spared the checks of a live one.
     pub fn hold(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
-        let offline = flags::OFFLINE | flags::PERSIST_DEST | flags::UNSAFE;
         let mut connection = connect(libvirt, domain)?;
-        connection.begin(domain, flags::CHANGE_PROTECTION | offline | qemu_tls::forced_flag())?;
+        begin_offline(&mut connection, domain)?;
         let watch = Some(Watch::of_destination(libvirt, domain, &connection)?);
-        Ok(Self { connection, has_begun: true, watch })
+        Ok(Self { connection, kind: machine::Job::Open, looked_at: None, watch })
     }
 
     /// Takes the place of a connection that was lost. It opens no job, but can end the one that
@@ -69,7 +73,29 @@ impl Job {
     pub fn rejoin(libvirt: &Libvirt, domain: &Domain) -> Result<Self, Error> {
         let mut connection = connect(libvirt, domain)?;
         connection.qmp(domain, "query-status", json!({}))?;
-        Ok(Self { connection, has_begun: false, watch: None })
+        Ok(Self { connection, kind: machine::Job::Rejoined, looked_at: None, watch: None })
+    }
+
+    /// Whether the domain has no job, and may be given one though its disks are handed over.
+    pub fn may_reopen(&mut self, domain: &Domain) -> Result<bool, Error> {
+        if self.looked_at.is_some_and(|then| then.elapsed() < REOPEN_INTERVAL)
+            || read_status(domain).is_ok_and(|status| status.job.is_some())
+        {
+            return Ok(false);
+        }
+        self.looked_at = Some(Instant::now());
+        // A QEMU that may abort is also too old for libvirt's command.
+        let is_harmless = activation::may_abort(self, domain)? || begin_activates::is_ruled_out();
+        // The connection is still to the libvirtd that was looked at, if this answers.
+        Ok(is_harmless && self.connection.job(domain, false)?.is_none())
+    }
+
+    /// Makes a [rejoined](Self::rejoin) connection keep changes out, also once the agent has died.
+    pub fn reopen(&mut self, domain: &Domain) -> Result<(), Error> {
+        begin_offline(&mut self.connection, domain)?;
+        self.kind = machine::Job::Reopened;
+        self.keep(domain);
+        Ok(())
     }
 
     /// What watches the guest under this job. Its verdict outlives the job.
@@ -87,11 +113,7 @@ impl Job {
 }
 
 pub(crate) fn as_seen(job: Option<&Job>) -> machine::Job {
-    match job.filter(|job| !job.is_closed()) {
-        Some(Job { has_begun: true, .. }) => machine::Job::Open,
-        Some(_) => machine::Job::Rejoined,
-        None => machine::Job::Lost,
-    }
+    job.filter(|job| !job.is_closed()).map_or(machine::Job::Lost, |job| job.kind)
 }
 
 /// Ends the job that libvirtd keeps for an earlier agent, if there is one, by having it let go of that
@@ -125,6 +147,11 @@ pub fn kill_copy(
     }
     tpm_placeholder::finish(connection, domain);
     Ok(())
+}
+
+fn begin_offline(connection: &mut Connection, domain: &Domain) -> Result<(), Error> {
+    let offline = flags::OFFLINE | flags::PERSIST_DEST | flags::UNSAFE;
+    connection.begin(domain, flags::CHANGE_PROTECTION | offline | qemu_tls::forced_flag()).map(drop)
 }
 
 fn connect(libvirt: &Libvirt, domain: &Domain) -> Result<Connection, Error> {

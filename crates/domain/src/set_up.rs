@@ -155,6 +155,7 @@ impl<'a> Request<'a> {
         purpose: Purpose,
     ) -> Result<Findings, Error> {
         let (domain, is_engine) = (self.domain, self.carrier == MigrationEngine::Decant);
+        Libvirt::check_hook().map_err(failed)?;
         let xml = connection.xml(domain, XmlView::Live).map_err(failed)?;
         let definition = connection.definition(domain).map_err(failed)?;
         veto::of_domain(connection, domain, &xml)

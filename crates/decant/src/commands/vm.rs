@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use decant_api::controller::{MigrateVm, ResolveVm, StartVm};
 use decant_api::{MigrationEngine, Parameters, Postcopy, Vm, VmSpec, VmState};
+use decant_domain::Libvirt;
 
 use super::lists::Vms;
 use super::migration::watch_to_end;
@@ -81,6 +82,9 @@ pub enum Command {
     /// A destination in doubt refuses to start the domain until it hears this verdict. If the source's copy
     /// is gone, this tells the destination alone: --discard lets it start the domain, and --resume makes it
     /// set its definition aside.
+    ///
+    /// A host refuses to start a guest that has left it. There, --resume --local gives the guest back to that
+    /// host, with the files that it had left: you vouch that it runs nowhere else.
     #[command(group = clap::ArgGroup::new("resolution").required(true))]
     #[command(
         after_help = "Examples:\n  decant vm resolve web --discard\n  sudo decant vm resolve web --resume --local"
@@ -94,7 +98,7 @@ pub enum Command {
         /// Throw it away
         #[arg(long, group = "resolution")]
         discard: bool,
-        /// Ask this host's agent and no controller, on a host that has `proxy_socket`. FILE is that agent's configuration
+        /// Ask this host's agent and no controller; a held copy needs `proxy_socket` for that. FILE is that agent's configuration
         // Resolves a held copy with no controller; the gain was not measured. Off because it needs
         // root, on a host that has `proxy_socket`. Use it on such a host. See
         // journal/bug-x2-held-copy-needs-controller.md.
@@ -132,6 +136,11 @@ pub struct Start {
 impl Command {
     pub async fn run(self, session: &SessionArgs) -> Result<(), Error> {
         if let Self::Resolve { name, resume, local: Some(config), .. } = self {
+            let reclaim = || Libvirt::reclaim(&name).map_err(|why| Error::Failed(why.to_string()));
+            if resume && reclaim()? {
+                session.output().done(format!("{name} is this host's again; start it with virsh"));
+                return Ok(());
+            }
             resolve_locally(&config, &name, resume)?;
             session.output().done(resolved(&name, resume));
             return Ok(());
@@ -214,7 +223,7 @@ impl From<Start> for StartVm {
 
 fn resolve_locally(config: &Path, name: &str, resume: bool) -> Result<(), Error> {
     let socket = decant_agent::Config::load(config)?.socket_for_proxy();
-    let socket = socket.ok_or(Error::Usage("--local is for a host that has `proxy_socket`"))?;
+    let socket = socket.ok_or(Error::Usage("this host has no ended copy to take back, and --local reaches a held one only with `proxy_socket`"))?;
     let answer = decant_proxy::resolve(socket, name.into(), resume).map_err(|error| {
         Error::Unreachable(format!("the agent does not answer: {error}; start it, and use sudo"))
     })?;

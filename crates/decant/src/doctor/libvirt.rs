@@ -19,6 +19,7 @@ pub fn check(libvirt: &Libvirt) -> Vec<Finding> {
     // The survey reports a libvirtd that does not answer.
     let confinement = libvirt.confinement().unwrap_or(Confinement::None);
     let mut findings = vec![engine(libvirt, confinement).of("vmm.libvirt")];
+    findings.extend(Libvirt::check_hook().err().map(|why| failed(why.to_string()).of("hook")));
     findings.extend(peer_writes(libvirt).map(|it| it.of("directories")));
     findings.extend(libvirt.proxy_socket.as_deref().map(|it| proxy(it).of("decant-proxy")));
     findings.extend(old_files().into_iter().map(|it| it.of("set-aside file")));
@@ -174,7 +175,7 @@ fn old_files() -> Vec<Outcome> {
         if in_doubt.contains(&path) {
             return warning(format!(
                 "{} is from a move that did not complete, and may be the guest's only copy; if no \
-                 other host has that guest, put it back",
+                 other host has that guest, `decant vm resolve NAME --resume --local` puts it back",
                 path.display()
             ));
         }

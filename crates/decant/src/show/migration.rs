@@ -241,13 +241,16 @@ fn vm_location(vm: Option<&Vm>) -> String {
 /// have acted already.
 fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     let Migration { vm: name, source, destination, id, .. } = migration;
-    let (kind, vm) = (migration.failure.as_ref()?.kind, vm?);
+    let kind = migration.failure.as_ref()?.kind;
+    let Some(vm) = vm else {
+        let advice = format!("if it is a libvirt domain, {}", how_to_start(migration));
+        return may_have_left(migration).then_some(advice);
+    };
     let again = format!("`decant vm migrate {name}`");
     Some(match (vm.state, kind) {
-        (VmState::Failed, _) if vm.spec.domain().is_some() && vm.host == *destination => format!(
-            "`decant vm destroy {name} --if-failed`, and start it on {destination} if you can: local disks and a TPM's state \
-             that are left on {source} lack what it wrote there"
-        ),
+        (VmState::Failed, _) if vm.spec.domain().is_some() && may_have_left(migration) => {
+            format!("`decant vm destroy {name} --if-failed`, and {}", how_to_start(migration))
+        }
         (VmState::Failed, _) => {
             format!("`decant vm destroy {name} --if-failed`, and boot it afresh")
         }
@@ -282,6 +285,21 @@ fn advice(migration: &Migration, vm: Option<&Vm>) -> Option<String> {
     })
 }
 
+fn may_have_left(migration: &Migration) -> bool {
+    migration.failure.as_ref().is_some_and(|failure| failure.vm_outcome != VmOutcome::Stayed)
+}
+
+/// Where a lost domain's files are, and how to start it on them.
+fn how_to_start(migration: &Migration) -> String {
+    let Migration { vm, source, destination, .. } = migration;
+    let since = if migration.has_resumed() { "it has run there" } else { "it may have run there" };
+    format!(
+        "start it on {destination} if you can: {since}, and then that host has its newest local disks, UEFI variables \
+         and TPM state. {source} keeps them as of the pause, named `*.decant-old-*` (`decant doctor` there lists them), and \
+         refuses to start it. To go back to those, run `decant vm resolve {vm} --resume --local` on {source}. See docs/lost-guests.md"
+    )
+}
+
 fn duration_us(migration: &Migration) -> Option<u64> {
     let at = |wanted| migration.timeline.iter().find(|mark| mark.milestone == wanted);
     at(Milestone::Ended)?.at_us.checked_sub(at(Milestone::Started)?.at_us)
@@ -309,8 +327,20 @@ mod tests {
         let migration = Migration { destination: "b".into(), failure, ..unstarted() };
         let domain = decant_api::DomainSettings { uuid: String::new(), engine: None, why: None };
         let spec = domain.into_spec("vm", 1);
-        let vm = Vm { spec, host: "b".into(), epoch: 1, state: VmState::Failed, reason: None };
-        assert!(advice(&migration, Some(&vm)).unwrap().contains("start it on b"));
+        let on = |host: &str| Vm {
+            spec: spec.clone(),
+            host: host.into(),
+            epoch: 1,
+            state: VmState::Failed,
+            reason: None,
+        };
+        for vm in [Some(on("a")), Some(on("b")), None] {
+            let advice = advice(&migration, vm.as_ref()).unwrap();
+            assert!(
+                advice.contains("start it on b") && advice.contains("--resume --local"),
+                "{advice}"
+            );
+        }
     }
 
     #[test]

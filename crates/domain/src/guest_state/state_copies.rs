@@ -53,6 +53,7 @@ impl StateFile {
                 stamp: None,
                 is_superseded: false,
                 is_spare: false,
+                is_delivered: false,
             }
         };
         let own = files_of(xml).into_iter().filter(|path| !is_within(path, &libvirt.directories));
@@ -251,6 +252,7 @@ mod tests {
             stamp,
             is_superseded: false,
             is_spare: false,
+            is_delivered: false,
         };
         let is_unshared = || {
             let since =

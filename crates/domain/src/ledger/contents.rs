@@ -19,7 +19,7 @@ pub(crate) type Fingerprint = (u64, u64);
 pub(crate) struct Ledger {
     /// Empty if only an earlier release's files have told of the domain.
     pub name: String,
-    /// The latest move from this host, until nothing is left to do for it.
+    /// The latest move from this host, until its guest is this host's again, or has left nothing to start.
     pub departure: Option<Leaving>,
     /// The latest move to this host, until its guest is known to be here or elsewhere.
     pub arrival: Option<Arriving>,
@@ -70,6 +70,9 @@ pub(crate) struct Leaving {
     pub is_callers: bool,
     /// The boot in which such a move has completed. After a power cut the caller has heard of no success.
     pub completed_in: Option<String>,
+    /// Whether `stage` tells of a domain that has no files of its own. 0.4.0 left such a one at
+    /// [`Stage::Here`] whatever became of its guest.
+    pub notes_every_handover: bool,
 }
 
 /// Whom to ask about a move that no controller has ordered.
@@ -81,14 +84,15 @@ pub struct Asked {
     pub host: String,
 }
 
-/// Where a source's own files stand. A domain that has none is always [`Self::Here`].
+/// Whether a source still owns its guest, and where its own files stand. A domain that has none goes no
+/// further than [`Self::HandedOver`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum Stage {
-    /// They have all that the guest has written.
+    /// The guest is this host's, and its files have all that it has written.
     #[default]
     Here,
-    /// The guest may write to other files.
+    /// The guest may run elsewhere, and write to other files.
     HandedOver,
     /// The disks are set aside as far as they can be, and the definition would still start the guest.
     Startable,
@@ -130,6 +134,9 @@ pub(crate) struct StateFile {
     pub is_superseded: bool,
     /// Whether the destination may not have synced its own. It then stays until the domain next leaves.
     pub is_spare: bool,
+    /// Whether a move that completed has left it. 0.4.0 also made spares of a lost guest's only copy.
+    #[serde(default)]
+    pub is_delivered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

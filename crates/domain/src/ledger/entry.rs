@@ -1,13 +1,11 @@
 //! Every change that a ledger can have. Nothing here does I/O.
 
-use std::mem::take;
 use std::path::PathBuf;
 
 use decant_api::MigrationId;
 
 use super::contents::{
     Arriving, Fingerprint, Leaving, Ledger, Place, Placeholder, ProofSnapshot, Stage, Standing,
-    StateFile,
 };
 use super::store::Durability;
 use crate::definition::Stamp;
@@ -20,6 +18,9 @@ pub(crate) enum Entry {
     Departing(Box<Leaving>),
     /// libvirt writes the same definition again when it copies a disk.
     Stamped(Stamp),
+    /// Comes before the pause. It hands over a domain that has no files of its own, whose pause then needs
+    /// no sync.
+    Pausing,
     /// Comes before the guest may run elsewhere.
     HandedOver,
     /// Comes before the guest runs here again.
@@ -56,6 +57,8 @@ pub(crate) enum Entry {
         id: MigrationId,
         is_elsewhere: bool,
     },
+    /// An operator vouches that a guest which has left runs nowhere else, and is this host's again.
+    Reclaimed,
 
     // What [recovery](crate::machine::recovery) has done.
     DefinitionSettled {
@@ -66,6 +69,12 @@ pub(crate) enum Entry {
     DisksSetAside(Vec<Fate>),
     DefinitionSaved(Option<(PathBuf, Vec<PathBuf>)>),
     ClearedOut,
+    /// A guest that had left runs here again, and no move of decant's has brought it.
+    Returned,
+    /// The arrival needs no verdict, and tells nothing of whose the guest is.
+    DoubtEnded,
+    /// The move has completed, and has left nothing that could start its guest.
+    Released,
     /// Says of each disk whether it is back.
     PutBack(Vec<bool>),
     /// The arrival has left nothing but the guest's state.
@@ -94,9 +103,11 @@ impl Entry {
     pub(crate) fn durability(&self) -> Durability {
         use Entry::*;
         match self {
-            Stamped(_) | HandedOver | TakenBack | Finishing | Unwritten(_) => Durability::InPause,
+            Stamped(_) | Pausing | HandedOver | TakenBack | Finishing | Unwritten(_) => {
+                Durability::InPause
+            }
             // Without these, a boot finds more in doubt than was.
-            Completing(_) | Kept | CopiesConcluded { .. } => Durability::Unsynced,
+            Completing(_) | Kept | DoubtEnded | CopiesConcluded { .. } => Durability::Unsynced,
             _ => Durability::Synced,
         }
     }
@@ -108,7 +119,8 @@ impl Ledger {
         match entry {
             Entry::Departing(leaving) => {
                 self.supersede_state();
-                (self.departure, self.arrival) = (Some(*leaving), None);
+                let leaving = Leaving { notes_every_handover: true, ..*leaving };
+                (self.departure, self.arrival) = (Some(leaving), None);
             }
             Entry::Arriving(arriving) => {
                 self.supersede_state();
@@ -117,7 +129,11 @@ impl Ledger {
             Entry::Copying(copies) => self.copies = copies,
             Entry::Finishing if stage == Some(Standing::Prepared) => self.stand(Standing::InDoubt),
             Entry::Unwritten(variables) => self.unwritten = variables,
-            Entry::Kept => self.arrival = None,
+            Entry::Kept if stage.is_some() => {
+                self.arrival = None;
+                self.take_in(true);
+            }
+            Entry::DoubtEnded => self.arrival = None,
             // The copies of a move in doubt may turn out stale, and must then make way for the next.
             Entry::CopiesConcluded { keeps } if !keeps || stage.is_none() => self.copies.clear(),
             Entry::Unused => {
@@ -129,9 +145,14 @@ impl Ledger {
             {
                 match is_elsewhere {
                     true => self.stand(Standing::Stale),
-                    false => (self.arrival, self.copies) = (None, Vec::new()),
+                    false => {
+                        (self.arrival, self.copies) = (None, Vec::new());
+                        self.take_in(true);
+                    }
                 }
             }
+            Entry::Returned => self.take_in(false),
+            Entry::Released => _ = self.departure.take_if(|leaving| leaving.is_complete()),
             Entry::Withdrawn => {
                 self.spent.extend(self.arrival.take().into_iter().flat_map(|gone| gone.state))
             }
@@ -159,7 +180,24 @@ impl Ledger {
         self.arrival.as_ref().filter(|arrival| is_open(arrival.stage))
     }
 
-    /// Whether a start here could run a second copy, or run on files that lack what the guest has written.
+    /// Whether the guest is another host's, or may be. Nothing but a migration may then start it here.
+    pub fn is_away(&self) -> bool {
+        self.departure.as_ref().is_some_and(|leaving| leaving.stage != Stage::Here)
+    }
+
+    /// Reads a departure that an earlier release has entered as this one would have written it.
+    pub(super) fn upgrade(&mut self) {
+        for leaving in self.departure.iter_mut().filter(|leaving| !leaving.notes_every_handover) {
+            leaving.notes_every_handover = true;
+            if leaving.has_left != Some(false) {
+                leaving.apply(Entry::Pausing);
+            } else if leaving.id.is_none() {
+                leaving.autostart = false;
+            }
+        }
+    }
+
+    /// Whether the start blocker must stay up: a move has yet to see to the domain's files.
     pub fn blocks_starts(&self) -> bool {
         self.has_stale_files()
             || self.arrival.as_ref().is_some_and(|arrival| arrival.stage != Standing::Unused)
@@ -169,21 +207,35 @@ impl Ledger {
     /// Whether a departure has left files under their names that the guest may have outgrown.
     pub fn has_stale_files(&self) -> bool {
         let is_stale = |stage| matches!(stage, Stage::HandedOver | Stage::Startable);
-        self.departure.as_ref().is_some_and(|leaving| is_stale(leaving.stage))
+        self.departure
+            .as_ref()
+            .is_some_and(|leaving| leaving.has_files() && is_stale(leaving.stage))
     }
 
     fn stand(&mut self, stage: Standing) {
         self.arrival.iter_mut().for_each(|arrival| arrival.stage = stage);
     }
 
-    /// No word on an earlier move may touch the files of a later stay. What that move has set aside goes
-    /// once the domain has next left.
+    /// No word on an earlier move may touch the files of a later stay.
     fn supersede_state(&mut self) {
-        let left = self.departure.iter_mut().filter(|leaving| leaving.stage == Stage::SetAside);
-        let left = left.flat_map(|leaving| take(&mut leaving.state));
-        self.spent.extend(left.map(|file| StateFile { is_spare: true, ..file }));
-        self.departure.iter_mut().for_each(|leaving| leaving.state.clear());
-        self.spent.iter_mut().for_each(|file| file.is_superseded = true);
+        let left = self.departure.iter_mut().flat_map(|leaving| &mut leaving.state);
+        left.chain(&mut self.spent).for_each(|file| file.is_superseded = true);
+    }
+
+    /// The guest is this host's again. What its departure has set aside may be the only copy of something,
+    /// so it is left to an operator. Only the autostart is still to come back, unless that went with the guest.
+    fn take_in(&mut self, by_move: bool) {
+        let Some(left) = self.departure.take_if(|leaving| leaving.stage != Stage::Here) else {
+            return;
+        };
+        let has_stayed = left.asked.is_some() && left.keeps_definition
+            || !by_move && left.has_left != Some(true);
+        self.departure = Some(Leaving {
+            has_left: Some(false),
+            autostart: left.autostart && has_stayed,
+            notes_every_handover: true,
+            ..Leaving::default()
+        });
     }
 
     /// Drops a departure that has nothing left to do.
@@ -196,17 +248,18 @@ impl Ledger {
                 // What is set aside of a definition that was to stay may be the guest's only copy.
                 leaving.saved.take_if(|_| !leaving.keeps_definition);
                 if leaving.saved.is_none() && !leaving.state.is_empty() {
+                    self.spent.retain(|file| !file.is_spare || file.is_delivered);
                     self.spent.iter_mut().for_each(|file| file.is_spare = false);
-                    leaving
-                        .state
-                        .iter_mut()
-                        .for_each(|file| file.is_spare |= leaving.keeps_definition);
+                    for file in &mut leaving.state {
+                        file.is_spare |= leaving.keeps_definition;
+                        file.is_delivered = true;
+                    }
                     self.spent.append(&mut leaving.state);
                 }
                 leaving.disks.retain(|disk| disk.is_missing);
-                leaving.disks.is_empty() && leaving.saved.is_none()
+                leaving.stage == Stage::Here && leaving.is_complete()
             }
-            (Some(false), Stage::Here) => leaving.disks.is_empty(),
+            (Some(false), Stage::Here) => leaving.disks.is_empty() && !leaving.autostart,
             _ => false,
         };
         self.departure.take_if(|_| is_done);
@@ -214,10 +267,22 @@ impl Ledger {
 }
 
 impl Leaving {
+    pub fn has_files(&self) -> bool {
+        self.has_own_state || !self.disks.is_empty()
+    }
+
+    /// Whether the move has completed, and has left nothing that is still to be done or put back.
+    pub fn is_complete(&self) -> bool {
+        let is_cleared = matches!(self.stage, Stage::Here | Stage::SetAside) || !self.has_files();
+        (self.has_left == Some(true) && self.id.is_none() && is_cleared)
+            && (self.disks.is_empty() && self.saved.is_none())
+    }
+
     fn apply(&mut self, entry: Entry) {
         match (entry, self.stage) {
             (Entry::Stamped(stamp), _) => self.stamp = Some(stamp),
-            (Entry::HandedOver, Stage::Here) => self.hand_over(),
+            (Entry::Pausing, Stage::Here) if !self.has_files() => self.stage = Stage::HandedOver,
+            (Entry::HandedOver, Stage::Here) => self.stage = Stage::HandedOver,
             (Entry::TakenBack, Stage::HandedOver) => self.stage = Stage::Here,
             (Entry::Completing(boot), Stage::HandedOver) if self.is_callers => {
                 self.completed_in = Some(boot);
@@ -234,12 +299,15 @@ impl Leaving {
                 self.keeps_definition = keeps_definition;
                 // A guest that was to stay, and whose QEMU has ended, must have all put back.
                 self.id.take_if(|_| has_left || stage == Stage::Here);
+                self.autostart &= has_left || stage != Stage::Here;
             }
             (Entry::Word { id, is_elsewhere }, _) if self.id == Some(id) => self.hear(is_elsewhere),
+            (Entry::Reclaimed, _) => self.hear(false),
             (Entry::DefinitionSettled { is_gone }, stage) => {
                 self.id = None;
+                self.autostart &= self.has_left != Some(false);
                 if is_gone && stage == Stage::Here {
-                    self.hand_over();
+                    self.stage = Stage::HandedOver;
                 }
             }
             (Entry::LeftToCaller, _) => (self.stage, self.disks) = (Stage::SetAside, Vec::new()),
@@ -263,12 +331,6 @@ impl Leaving {
                 (self.stage, self.saved, self.state) = (Stage::Here, None, Vec::new());
             }
             _ => {}
-        }
-    }
-
-    fn hand_over(&mut self) {
-        if self.has_own_state || !self.disks.is_empty() {
-            self.stage = Stage::HandedOver;
         }
     }
 
@@ -301,6 +363,73 @@ mod tests {
             ledger.apply(entry);
         }
         assert_eq!(ledger.departure.unwrap().disks.len(), 1);
+    }
+
+    fn id(last: char) -> MigrationId {
+        format!("00000000000000a{last}").try_into().unwrap()
+    }
+
+    fn departing(id: MigrationId, aside: &str) -> Entry {
+        let file = serde_json::json!({
+            "path": "vars", "kind": "flash", "aside": aside, "is_superseded": false, "is_spare": false,
+        });
+        let state = vec![serde_json::from_value(file).unwrap()];
+        let leaving = Leaving { id: Some(id), has_own_state: true, state, ..Leaving::default() };
+        Entry::Departing(leaving.into())
+    }
+
+    /// The files that recovery removes once a later move has completed.
+    fn removed_by_next_move(mut ledger: Ledger) -> Vec<PathBuf> {
+        for entry in [
+            departing(id('2'), "new"),
+            Entry::HandedOver,
+            Entry::Concluded { qemu: String::new(), has_left: true, keeps_definition: false },
+            Entry::DisksSetAside(Vec::new()),
+            Entry::ClearedOut,
+        ] {
+            ledger.apply(entry);
+        }
+        Vec::from_iter(
+            ledger.spent.into_iter().filter(|file| !file.is_spare).map(|file| file.aside),
+        )
+    }
+
+    #[test]
+    fn a_later_move_leaves_a_lost_guests_keys() {
+        let mut ledger = Ledger::default();
+        let aside = Entry::DisksSetAside(Vec::new());
+        for entry in [departing(id('1'), "only"), Entry::HandedOver, aside, Entry::ClearedOut] {
+            ledger.apply(entry);
+        }
+        assert_eq!(removed_by_next_move(ledger), [PathBuf::from("new")]);
+    }
+
+    #[test]
+    fn a_spare_of_0_4_0_is_never_removed() {
+        let old = r#"{"name": "web", "spent": [{"path": "vars", "kind": "flash", "aside": "only",
+            "stamp": null, "is_superseded": true, "is_spare": true}]}"#;
+        assert_eq!(
+            removed_by_next_move(serde_json::from_str(old).unwrap()),
+            [PathBuf::from("new")]
+        );
+    }
+
+    #[test]
+    fn a_guest_with_shared_disks_that_0_4_0_has_no_word_of_is_away() {
+        for (has_left, is_away) in [("null", true), ("true", true), ("false", false)] {
+            let old = format!(
+                r#"{{"name": "web", "departure": {{"id": "00000000000000a1", "asked": null, "stage": "here",
+                "has_left": {has_left}, "qemu": "42 1", "stamp": {{"file": [1, 2, 3]}}, "autostart": true,
+                "keeps_definition": false, "saved": null, "disks": [], "has_own_state": false, "state": [],
+                "is_callers": false, "completed_in": null}}}}"#
+            );
+            let mut ledger: Ledger = serde_json::from_str(&old).unwrap();
+            ledger.upgrade();
+            assert_eq!(ledger.is_away(), is_away);
+            ledger.apply(Entry::TakenBack);
+            ledger.upgrade();
+            assert!(!ledger.is_away() && ledger.departure.unwrap().autostart);
+        }
     }
 
     #[test]

@@ -23,20 +23,30 @@ pub(crate) use self::contents::{
 };
 pub(crate) use self::entry::{Entry, Fate};
 pub(crate) use self::store::Durability;
-use crate::durable::entries;
+use crate::durable::{self, entries, unless_missing};
 
 const DIRECTORY: &str = "/var/lib/libvirt/decant/ledger";
 
 /// It waits for no writer.
 pub(crate) fn read(uuid: Uuid) -> io::Result<Ledger> {
     migration::check_done()?;
-    store::read(&path_of(uuid))
+    let mut ledger: Ledger = store::read(&path_of(uuid))?;
+    ledger.upgrade();
+    Ok(ledger)
 }
 
 /// The one way to change a ledger. An entry that changes nothing is not written.
 pub(crate) fn append(domain: &Domain, entry: Entry) -> io::Result<()> {
     migration::check_done()?;
-    update(&path_of(domain.uuid), entry.durability(), &domain.name, |ledger| ledger.apply(entry))
+    update(&path_of(domain.uuid), entry.durability(), &domain.name, |ledger| {
+        ledger.upgrade();
+        ledger.apply(entry)
+    })
+}
+
+/// Makes even the entries that were not synced outlast a power cut.
+pub(crate) fn sync(uuid: Uuid) -> io::Result<()> {
+    [path_of(uuid), DIRECTORY.into()].into_iter().map(durable::sync).try_for_each(unless_missing)
 }
 
 /// Every domain that has a ledger, even one that cannot be read.

@@ -63,7 +63,7 @@ pub(crate) enum Goal {
     Save,
     /// A new agent finds out whether the guest has run since it was saved.
     Recover,
-    /// Keeps a guest that may run elsewhere paused, once the job is lost.
+    /// Keeps a guest that may run elsewhere paused and unchanged, once the job is lost.
     Hold,
     /// The guard does what must come before it ends a silent agent's job.
     PrepareStay,
@@ -113,6 +113,8 @@ pub(crate) enum Job {
     Open,
     /// It takes the place of that one. libvirtd may have kept the job, or may have lost it.
     Rejoined,
+    /// It has opened a job anew for a guest that may run elsewhere, only to keep changes out.
+    Reopened,
 }
 
 /// What costs no call to find out, and so is read after each.
@@ -151,6 +153,9 @@ pub(crate) enum Call {
     KeepJob,
     /// Connects anew, and waits for any earlier call on the domain.
     Rejoin,
+    /// Opens a job on the connection of `Rejoin`, and has libvirtd keep it. Cancelling that job could take the
+    /// disks back, so it is only ever confirmed or hung up.
+    Reopen,
     /// A cancelled Confirm. It resumes a guest that ran at Begin, and ends anyone's job.
     Cancel,
     /// Has libvirtd let go of the connection that it has kept for an earlier agent.
@@ -245,7 +250,11 @@ impl Call {
             self,
             Perform | RemoveAutostart | BlockStart | BlockResume { .. } | Anchor | Suspend
         );
-        pauses || matches!(self, SaveDevices | Cancel | Resume | Wake | MendStop | Confirm { .. })
+        pauses
+            || matches!(
+                self,
+                SaveDevices | Reopen | Cancel | Resume | Wake | MendStop | Confirm { .. }
+            )
     }
 }
 
@@ -281,6 +290,8 @@ pub(crate) enum Question {
     IsGuardAtWork,
     /// Whether the move's guard has recorded that it has given the guest back.
     HasGuardResumed,
+    /// Whether the domain has no job, and this libvirtd's Begin would leave its disks inactive.
+    MayReopenJob,
     /// Whether this agent is waiting for Perform.
     IsPerforming,
     /// Whether libvirt has a migration under way.
@@ -552,6 +563,10 @@ impl Attempt<'_> {
         {
             self.call(Call::HangUp)?;
         }
+        // With no job a tenant could change a copy that will never run again, and abort an old QEMU by that.
+        if is_due && self.job == Job::Rejoined && self.ask(Question::MayReopenJob)? {
+            self.call(Call::Reopen)?;
+        }
         Ok(())
     }
 
@@ -743,6 +758,10 @@ impl Attempt<'_> {
         // Any pause or resume since the guard has given the guest back is an operator's.
         let has_guard_resumed = self.ask(Question::HasGuardResumed)?;
         self.record(Pause::Asked)?;
+        if self.job == Job::Reopened {
+            self.take_disks_back()?;
+            self.call(Call::Rejoin)?;
+        }
         // Perform outlives its caller, and would pause the guest at any later time.
         if self.ledger.is_streamed && self.job != Job::Open {
             self.take_disks_back()?;
@@ -793,8 +812,8 @@ impl Attempt<'_> {
     }
 
     fn resume(&mut self) -> Flow {
-        // A guest that QEMU has resumed by itself, or decant without libvirtd, lacks its leases. Only
-        // libvirt's resume takes them again.
+        // A guest that QEMU has resumed by itself, or an earlier release without libvirtd, lacks its leases.
+        // Only libvirt's resume takes them again.
         let may_lack_leases = self.ledger.is_streamed || self.job != Job::Open;
         if may_lack_leases && self.ask(Question::HasLockManager)? && self.state()? == State::Running
         {
@@ -825,7 +844,11 @@ impl Attempt<'_> {
             return Ok(());
         }
         self.note_logged_suspend()?;
-        if self.ledger.stays_paused || self.ledger.is_suspended {
+        // libvirt has given the guest's leases up at its pause, and only libvirt can take them again.
+        if self.ledger.stays_paused
+            || self.ledger.is_suspended
+            || self.ask(Question::HasLockManager)?
+        {
             return Ok(());
         }
         self.call(Call::OpenMonitor)?;

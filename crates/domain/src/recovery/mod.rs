@@ -2,6 +2,7 @@
 //! decides, from the domain's [ledger], and [`runner`] takes its steps.
 
 pub(crate) mod aside_definition;
+pub(crate) mod away;
 pub(crate) mod claim;
 pub(crate) mod notes;
 mod runner;
@@ -131,13 +132,14 @@ impl Libvirt {
         if !ledger::migration::retry() {
             return;
         }
-        let unnamed = ledger::uuids().chain(fleeting::expected());
+        let unnamed = ledger::uuids().chain(fleeting::expected()).chain(away::uuids());
         let mut names = BTreeMap::from_iter(unnamed.map(|uuid| (uuid, String::new())));
         let mut blocked = start_blocker::names();
         blocked.retain(|name| !is_in_hand(name));
         let mut needed = Vec::new();
         for (domain, ledger) in ledger::all() {
-            needed.extend(ledger.blocks_starts().then(|| domain.name.clone()));
+            needed
+                .extend((ledger.blocks_starts() || ledger.is_away()).then(|| domain.name.clone()));
             names.insert(domain.uuid, domain.name);
         }
         // A power cut can bring a blocker back after its ledger has gone.

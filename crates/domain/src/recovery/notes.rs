@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use decant_api::agent::Attempt;
 use decant_libvirt::{Domain, DomainXml};
 
+use super::away;
 use super::claim::{Claim, PASSES};
 use crate::definition::Stamp;
 use crate::guest_state::state_copies::{self, files_of};
@@ -15,7 +16,8 @@ use crate::{Libvirt, start_blocker};
 /// Call it before the destination gets any of the guest's state.
 pub(crate) fn enter_departure(domain: &Domain, mut leaving: Leaving) -> io::Result<()> {
     leaving.disks.iter_mut().for_each(|disk| disk.left_by = leaving.id);
-    append_between_passes(domain, Entry::Departing(leaving.into()))
+    append_between_passes(domain, Entry::Departing(leaving.into()))?;
+    away::unmark(domain.uuid)
 }
 
 /// For an entry that could otherwise drop a departure whose disks a pass is renaming.

@@ -3,7 +3,7 @@
 use decant_libvirt::{Connection, Domain, State};
 
 use super::claim::is_claimed;
-use super::{aside_definition, stale_disks};
+use super::{aside_definition, away, stale_disks};
 use crate::definition::{self, Stamp};
 use crate::destination::fleeting;
 use crate::guest_state::lacks_variables;
@@ -25,10 +25,7 @@ struct Runner<'a> {
 /// The caller holds the domain's lock in [`PASSES`](super::claim::PASSES).
 pub(super) fn pass(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
     let mut ledger = ledger::read(domain.uuid)?;
-    let (is_blocked, is_expected) = (start_blocker::is_up(domain), fleeting::is_expected(domain));
-    if is_claimed(domain.uuid)
-        || is_idle(&ledger, Seen { is_blocked, is_expected, ..Seen::default() })
-    {
+    if is_claimed(domain.uuid) || is_idle(&ledger, glance(domain, &ledger)?) {
         return Ok(());
     }
     let mut runner = Runner { libvirt, connection: libvirt.connect()?, domain: domain.clone() };
@@ -44,6 +41,28 @@ pub(super) fn pass(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
     Ok(())
 }
 
+/// What the files show, with no call to libvirt. Any QEMU counts as a later one.
+fn glance(domain: &Domain, ledger: &Ledger) -> Result<Seen, Trouble> {
+    let is_away = ledger.is_away();
+    let is_defined = is_away && Stamp::of(domain)? != Stamp::Absent;
+    Ok(Seen {
+        is_blocked: start_blocker::is_up(domain),
+        is_expected: fleeting::is_expected(domain),
+        has_later_qemu: is_away && find_qemu(domain)?.is_some(),
+        definition: if is_defined { Definition::Lasting } else { Definition::None },
+        ..look_at_mark(domain, ledger)
+    })
+}
+
+fn look_at_mark(domain: &Domain, ledger: &Ledger) -> Seen {
+    Seen {
+        is_marked: away::is_marked(domain.uuid),
+        has_hook: ledger.is_away() && away::is_hook_in_force(),
+        is_reclaimed: away::is_reclaimed(domain.uuid),
+        ..Seen::default()
+    }
+}
+
 /// Takes only the first step of a pass, for a move whose QEMU has ended in its handover. That move may wait
 /// long for its destination's answer. The caller holds the same lock.
 pub(super) fn set_disks_aside_early(libvirt: &Libvirt, domain: &Domain) -> Result<(), Trouble> {
@@ -51,7 +70,7 @@ pub(super) fn set_disks_aside_early(libvirt: &Libvirt, domain: &Domain) -> Resul
     // A caller's disks stay in place if its move completes.
     let is_due = (ledger.departure.as_ref())
         .is_some_and(|leaving| leaving.stage == Stage::HandedOver && !leaving.is_callers);
-    if !is_due || find_qemu(domain)?.is_some() {
+    if !is_due || !ledger.has_stale_files() || find_qemu(domain)?.is_some() {
         return Ok(());
     }
     let mut runner = Runner { libvirt, connection: libvirt.connect()?, domain: domain.clone() };
@@ -72,7 +91,7 @@ impl Runner<'_> {
         let mut seen = Seen {
             is_known: own.is_some(),
             is_expected: fleeting::is_expected(domain),
-            ..Seen::default()
+            ..look_at_mark(domain, ledger)
         };
         if let Some(own) = own {
             domain.name.clone_from(&own.name);
@@ -95,8 +114,11 @@ impl Runner<'_> {
         seen.lacks_variables = lacks_variables(&ledger.unwritten)?;
         if let Some(leaving) = &ledger.departure {
             let now = find_qemu(domain)?.and_then(|qemu| qemu.identity().ok());
-            seen.has_later_qemu =
-                leaving.qemu.as_ref().zip(now).is_some_and(|(then, now)| *then != now);
+            seen.has_later_qemu = match &leaving.qemu {
+                Some(then) => seen.is_active && now.is_some_and(|now| *then != now),
+                // An earlier release named none.
+                None => seen.is_running,
+            };
             seen.has_just_completed = leaving.completed_in == Some(ledger::boot()?);
         }
         Ok(seen)
@@ -117,9 +139,26 @@ impl Runner<'_> {
                 return Ok(fleeting::withdraw(connection, domain).map(|()| None)?);
             }
 
+            Step::NoteReturn => {
+                tracing::warn!(vm = domain.name, "it had left this host, and runs here again");
+                Entry::Returned
+            }
             Step::Reclaim => {
-                tracing::error!(vm = domain.name, "it was started on disks that it may have left");
-                Entry::TakenBack
+                tracing::warn!(vm = domain.name, "an operator has given it back to this host");
+                Entry::Reclaimed
+            }
+            Step::Mark => {
+                away::mark(domain.uuid)?;
+                if seen.is_known && !seen.has_hook {
+                    start_blocker::raise_synced(domain)?;
+                }
+                return Ok(None);
+            }
+            Step::Release => Entry::Released,
+            Step::Unmark => {
+                // A departure that came back at a power cut would bar a guest that is this host's.
+                ledger::sync(domain.uuid)?;
+                return Ok(away::unmark(domain.uuid).map(|()| None)?);
             }
             Step::Undefine => {
                 let is_gone = definition::undefine_inactive(connection, domain, leaving.stamp)?;
@@ -178,7 +217,8 @@ impl Runner<'_> {
                 })?;
                 Entry::Withdrawn
             }
-            Step::EndDoubt => Entry::Kept,
+            Step::EndDoubt if seen.is_running => Entry::Kept,
+            Step::EndDoubt => Entry::DoubtEnded,
             Step::Retire => {
                 if !arrival().is_hosts_own {
                     let title = "Its guest runs on another host; see `decant doctor`";

@@ -188,6 +188,9 @@ impl<'a> Runner<'a> {
             if let Err(error) = append_between_passes(&copy.domain, concluded) {
                 tracing::warn!(vm = copy.domain.name, %error, "cannot note how its move has ended");
             }
+        } else if matches!(self.departure.ledger().pause, Pause::None | Pause::Asked) {
+            // The guest has ended before its state could leave, so no other host has it.
+            _ = append_between_passes(&copy.domain, ledger::Entry::TakenBack);
         }
         copy.libvirt.tidy(&copy.domain);
     }
@@ -232,6 +235,10 @@ impl<'a> Runner<'a> {
                 departure.watch.iter().any(|watch| watch.has_stopped_itself())
             }
             Question::HasGuardResumed => copy.side_by_guard() == Some(Side::Source(Pause::None)),
+            Question::MayReopenJob => match self.job() {
+                Some(job) => job.may_reopen(domain)?,
+                None => false,
+            },
             Question::IsPerforming => departure.is_performing(),
             Question::IsStreaming => self
                 .connection()?
@@ -300,6 +307,7 @@ impl Caller for Runner<'_> {
                     Job::rejoin(libvirt, domain).map_err(|why| copy.blame("be locked", why))?;
                 *self.job() = Some(job);
             }
+            Call::Reopen => self.job().iter_mut().try_for_each(|job| job.reopen(domain))?,
             Call::Cancel => copy.watch(self.connection()?.confirm(domain, JOB, true))?,
             Call::ReleaseJob => copy.watch(job::release_kept(self.connection()?, domain))?,
             Call::HangUp => *self.job() = None,
@@ -323,7 +331,10 @@ impl Caller for Runner<'_> {
                 definition::put_aside_autostart_once(domain)?;
                 copy.autostart.then(|| definition::remove_autostart_link(domain)).transpose()?;
             }
-            Call::BlockStart => start_blocker::raise_synced(domain)?,
+            Call::BlockStart => {
+                start_blocker::raise_synced(domain)?;
+                ledger::append(domain, ledger::Entry::Pausing)?
+            }
             Call::BlockResume { is_late: false } => {
                 resume_blocker::raise(self.connection()?, domain)?
             }

@@ -126,6 +126,7 @@ impl Libvirtd {
         };
         let table = options.libvirt.as_ref().and_then(|vmms| vmms.get("libvirt"));
         let has = |key| table.is_some_and(|it| it.get(key).is_some());
+        Self::install_hook(etc, "decant", include_str!("../../../../packaging/libvirt-hook"))?;
         if !has("trust_peers") && !has("proxy_socket") {
             Self::guard_against_peers(etc, options)?;
         }
@@ -141,14 +142,19 @@ impl Libvirtd {
 
     /// Gives a host that does not trust its peers the mount and the hook that it needs.
     fn guard_against_peers(etc: &Path, options: &Options) -> Result<()> {
-        let (shared, hooks) = (Self::shared_directory(), etc.join("libvirt/hooks/qemu.d"));
+        let shared = Self::shared_directory();
         mount_bind(&shared, &shared)?;
         mount_remount(&shared, MountFlags::BIND | MountFlags::NOSYMFOLLOW | MountFlags::NODEV, "")?;
         let programs = options.decant.with_file_name("");
         let hook = include_str!("../../../../packaging/libvirt-chains-hook")
             .replace("/usr/local/bin", &programs.to_string_lossy());
-        let path = hooks.join("decant-chains");
-        fs::create_dir_all(hooks).and_then(|()| fs::write(&path, hook))?;
+        Self::install_hook(etc, "decant-chains", &hook)
+    }
+
+    fn install_hook(etc: &Path, name: &str, script: &str) -> Result<()> {
+        let hooks = etc.join("libvirt/hooks/qemu.d");
+        let path = hooks.join(name);
+        fs::create_dir_all(hooks).and_then(|()| fs::write(&path, script))?;
         Ok(fs::set_permissions(path, fs::Permissions::from_mode(0o755))?)
     }
 

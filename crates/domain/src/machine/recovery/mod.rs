@@ -2,11 +2,12 @@
 //!
 //! ```text
 //!   source        HERE ── pause ──▶ HANDED OVER ── QEMU has ended: rename the disks ──┬──────────────┐
-//!                  ▲ ▲                │ starts blocked                                ▼              ▼
+//!                  ▲ ▲                │                                               ▼              ▼
 //!                  │ └── taken back ──┘                       a disk stays, or    STARTABLE ──▶ SET ASIDE
 //!                  │                                          there is own state      definition goes │
-//!                  └────────── word "it stayed": put all back, with its autostart ────────────────────┤
-//!                              word "it has left": undefine; its state is SPENT ◀─────────────────────┘
+//!                  ├────────── word "it stayed", or an operator's: put all back, with its autostart ──┤
+//!                  └────────── a migration has brought the guest back ────────────────────────────────┤
+//!        released ◀─ no definition is left ◀─ word "it has left": undefine; its state is SPENT ◀──────┘
 //!
 //!   destination   PREPARED ── Finish ──▶ IN DOUBT ── it runs, or word "it is yours" ──▶ kept
 //!                    │                    │  │ starts blocked
@@ -17,6 +18,9 @@
 //!   SPENT state is renamed once no domain names it, and then removed.
 //! ```
 //!
+//! **Only a guest's owner may start it.** A source owns its guest only in HERE. In every other stage the start
+//! blocker is up, or [the mark](crate::recovery::away) that takes its place, whatever the guest's disks are.
+//!
 //! A pass takes each [`Step`] that is due, in their order, and stops at the first that fails. A step is done
 //! first, and its [`Entry`](crate::ledger::Entry) written then. So any step may be repeated, and a pass
 //! needs to know nothing of the last.
@@ -24,7 +28,7 @@
 #[cfg(test)]
 mod model;
 
-use crate::ledger::{Ledger, Stage, Standing};
+use crate::ledger::{Leaving, Ledger, Stage, Standing};
 
 /// What the host shows of a domain.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +46,12 @@ pub(crate) struct Seen {
     pub is_expected: bool,
     /// Whether its start blocker is up.
     pub is_blocked: bool,
+    /// Whether it is marked as away, which libvirt's hook heeds.
+    pub is_marked: bool,
+    /// Whether libvirtd is known to run that hook.
+    pub has_hook: bool,
+    /// Whether an operator has asked for the guest back.
+    pub is_reclaimed: bool,
     /// Whether a file of [`Ledger::unwritten`] is still as Prepare has left it.
     pub lacks_variables: bool,
     /// Whether its departure has completed in this very boot.
@@ -65,7 +75,9 @@ pub(crate) enum Step {
     KeepFleeting,
     WithdrawFleeting,
 
-    /// Notes that an operator has started the domain on the files that it had left.
+    /// Notes that libvirt's own migration has brought the guest back, or that an operator has started it.
+    NoteReturn,
+    /// Notes an operator's word that the guest is this host's.
     Reclaim,
     /// Sets aside only the guest's state.
     LeaveToCaller,
@@ -74,11 +86,15 @@ pub(crate) enum Step {
     Undefine,
     /// Turns off the autostart of one that is to stay.
     KeepDefinition,
+    /// Marks the guest as away. With no hook to heed that, it raises the start blocker too.
+    Mark,
     SaveDefinition,
     /// Removes the saved definition, and sets the guest's state aside.
     ClearOut,
     /// Gives the files their names again, and libvirt the definition.
     PutBack,
+    /// Ends a departure that has completed, once no definition is left.
+    Release,
 
     /// Notes that no agent can call Finish any more.
     NoteUnused,
@@ -95,6 +111,8 @@ pub(crate) enum Step {
     /// Lowers the start blocker.
     AllowStarts,
     RestoreAutostart,
+    /// Removes the mark, and an operator's word.
+    Unmark,
     /// Sets aside the disks that have turned up, unless any domain names them by now.
     FindMissing,
     /// Renames the spent state that no domain names, and removes all that is no spare.
@@ -102,19 +120,22 @@ pub(crate) enum Step {
 }
 
 impl Step {
-    pub const ALL: [Self; 20] = {
+    pub const ALL: [Self; 24] = {
         use Step::*;
         [
             KeepFleeting,
             WithdrawFleeting,
+            NoteReturn,
             Reclaim,
             LeaveToCaller,
             SetAsideDisks,
             Undefine,
             KeepDefinition,
+            Mark,
             SaveDefinition,
             ClearOut,
             PutBack,
+            Release,
             NoteUnused,
             KeepWord,
             EndDoubt,
@@ -123,6 +144,7 @@ impl Step {
             NoteWritten,
             AllowStarts,
             RestoreAutostart,
+            Unmark,
             FindMissing,
             Discard,
         ]
@@ -141,7 +163,13 @@ pub(crate) fn is_idle(ledger: &Ledger, seen: Seen) -> bool {
         Some(true) if leaving.id.is_some() => false,
         _ => !leaving.disks.iter().any(|disk| disk.is_missing),
     });
-    waits
+    let is_complete = ledger.departure.as_ref().is_some_and(Leaving::is_complete);
+    let is_guarded = match ledger.is_away() {
+        true => seen.is_marked && seen.has_hook && !seen.has_later_qemu,
+        false => !seen.is_marked,
+    };
+    (waits && is_guarded && !seen.is_reclaimed)
+        && !(is_complete && seen.definition != Definition::Lasting)
         && !(ledger.blocks_starts() || ledger.arrival.is_some() || has_spent_state(ledger))
         && !(seen.is_blocked || seen.is_expected)
 }
@@ -159,30 +187,41 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
     let standing = ledger.arrival.as_ref().map(|arrival| arrival.stage);
     let exists = seen.is_known || seen.definition != Definition::None;
     let is_fleeting = seen.definition == Definition::Fleeting;
+    let is_away = ledger.is_away() && has_left != Some(false);
+    let is_released = leaving.is_some_and(Leaving::is_complete) && !exists;
+    let has_stale_disks = stage == Some(Stage::HandedOver) && ledger.has_stale_files();
+    // Without the hook the blocker must stay, though it bars an undefine and the guest's return too.
+    let needs_blocker = ledger.is_away() && exists && !seen.has_hook;
 
     match step {
         KeepFleeting => seen.is_expected && (seen.is_active || !is_fleeting),
         WithdrawFleeting => seen.is_expected && !seen.is_active && is_fleeting,
 
-        // Another QEMU proves nothing, since the guest may run elsewhere too. But an operator who has
-        // removed the blocker in order to start one has chosen these files, as the hook offers.
-        Reclaim => stage == Some(Stage::HandedOver) && seen.has_later_qemu && !seen.is_blocked,
+        // A QEMU that has got past the blocker proves nothing, since the guest may run elsewhere too. Nor does
+        // one that waits for a migration. But an operator who has removed the blocker in order to start one has
+        // chosen these files, as the hook offers.
+        NoteReturn => {
+            is_away
+                && seen.has_later_qemu
+                && !seen.is_blocked
+                && (seen.is_running || has_stale_disks)
+        }
+        Reclaim => is_away && seen.is_reclaimed && !seen.is_active && ledger.doubt().is_none(),
         Undefine => word == Some(true) && is_at_rest && !keeps_definition,
         KeepDefinition => word == Some(true) && is_at_rest && keeps_definition,
         // A definition that stays against the caller's wish would start the guest on them.
         LeaveToCaller => {
             let is_as_wished = keeps_definition || seen.definition != Definition::Lasting;
-            stage == Some(Stage::HandedOver)
-                && is_abandoned
-                && seen.has_just_completed
-                && is_as_wished
+            has_stale_disks && is_abandoned && seen.has_just_completed && is_as_wished
         }
-        SetAsideDisks => stage == Some(Stage::HandedOver) && is_abandoned,
+        SetAsideDisks => has_stale_disks && is_abandoned,
+        Mark => is_away && !is_released && (!seen.is_marked || needs_blocker && !seen.is_blocked),
         SaveDefinition => stage == Some(Stage::Startable) && is_abandoned && seen.is_known,
         ClearOut => stage == Some(Stage::Startable) && is_abandoned,
         PutBack => leaving.is_some_and(|leaving| {
             has_left == Some(false) && (leaving.stage != Stage::Here || !leaving.disks.is_empty())
         }),
+        Release => is_released,
 
         // Only the agent that has called Prepare can call Finish, and only while it has the move in hand.
         NoteUnused => standing == Some(Standing::Prepared),
@@ -202,8 +241,15 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
         NoteWritten => !(ledger.unwritten.is_empty() || seen.lacks_variables && seen.is_known),
 
         // With no domain there is nothing to start, and the name is free for another.
-        AllowStarts => seen.is_blocked && !seen.is_held && !(exists && ledger.blocks_starts()),
-        RestoreAutostart => word == Some(false) && stage == Some(Stage::Here),
+        AllowStarts => {
+            let is_needed = exists && ledger.blocks_starts() || needs_blocker;
+            seen.is_blocked && !seen.is_held && !is_needed && (seen.is_marked || !ledger.is_away())
+        }
+        RestoreAutostart => leaving.is_some_and(|leaving| {
+            let is_owed = leaving.id.is_some() || leaving.autostart;
+            has_left == Some(false) && leaving.stage == Stage::Here && is_owed
+        }),
+        Unmark => (seen.is_marked || seen.is_reclaimed) && !ledger.is_away(),
         FindMissing => leaving.is_some_and(|leaving| {
             stage == Some(Stage::SetAside)
                 && has_left != Some(false)

@@ -2,6 +2,7 @@
 //!
 //! A move can stop after any of its writes. The power can go at any moment, which may undo any entry that was
 //! not synced, and the disk's file system can come back late. A pass can die between a step and its entry.
+//! A source may keep its definition, anyone may define the domain again, and an operator may reclaim a lost guest.
 //! From every state, a host that is left alone and told the truth must come to rest with nothing left over.
 
 use std::collections::HashSet;
@@ -41,6 +42,10 @@ struct Case {
     has_state: bool,
     /// On a source: whether the disk cannot be renamed. On a destination: whether it had a definition.
     is_awkward: bool,
+    /// On a source: whether its caller wants the definition to stay.
+    keeps_definition: bool,
+    /// Whether libvirtd runs decant's hook.
+    has_hook: bool,
     /// An entry that is written with no sync, to show that it needs one.
     unsynced: fn(&Entry) -> bool,
     /// Whether an undefine has a stand-in for its blocker, to show that it needs one.
@@ -65,6 +70,8 @@ struct Host {
     has_autostart: bool,
     /// Now, and on the disk.
     is_blocked: [bool; 2],
+    is_marked: bool,
+    is_reclaimed: bool,
     disk: File,
     is_mounted: bool,
     state: File,
@@ -96,6 +103,8 @@ impl Host {
             is_expected: false,
             has_autostart: case.is_source,
             is_blocked: [false; 2],
+            is_marked: false,
+            is_reclaimed: false,
             disk: own(case.has_disk),
             is_mounted: true,
             state: own(case.has_state),
@@ -127,15 +136,23 @@ impl Host {
 
     fn state_files(&self) -> Vec<StateFile> {
         let (path, aside, kind) = ("vars".into(), "old".into(), StateKind::Flash);
-        let file =
-            StateFile { path, kind, aside, stamp: None, is_superseded: false, is_spare: false };
+        let file = StateFile {
+            path,
+            kind,
+            aside,
+            stamp: None,
+            is_superseded: false,
+            is_spare: false,
+            is_delivered: false,
+        };
         Vec::from_iter(self.case.has_state.then_some(file))
     }
 
     /// The move's next step, or else its way back.
     fn depart(&mut self, progress: u8, goes_on: bool) {
+        let keeps_definition = self.case.keeps_definition;
         let concluded =
-            |has_left| Entry::Concluded { qemu: "qemu".into(), has_left, keeps_definition: false };
+            |has_left| Entry::Concluded { qemu: "qemu".into(), has_left, keeps_definition };
         match (progress, goes_on) {
             (0, _) => {
                 let disk = Place { path: "disk".into(), place: String::new() };
@@ -148,6 +165,7 @@ impl Host {
                 self.append(Entry::Departing(Box::new(Leaving {
                     id: Some(id()),
                     autostart: true,
+                    keeps_definition,
                     disks: Vec::from_iter(self.case.has_disk.then_some(disk)),
                     has_own_state: self.case.has_state,
                     state: self.state_files(),
@@ -155,10 +173,12 @@ impl Host {
                 })));
             }
             (1, true) => {
-                (self.has_autostart, self.is_blocked, self.qemu) = (false, [true; 2], Some(false))
+                (self.has_autostart, self.is_blocked, self.qemu) = (false, [true; 2], Some(false));
+                self.append(Entry::Pausing);
             }
             (2, true) => self.append(Entry::HandedOver),
             (3, true) => (self.has_crossed, self.is_at_source) = (true, Some(false)),
+            (4, _) if keeps_definition => self.qemu = None,
             (4, _) => (self.qemu, self.definition) = (None, Definition::None),
             (5, _) => self.append(concluded(true)),
             (1..=3, false) => {
@@ -238,6 +258,9 @@ impl Host {
             definition: self.definition,
             is_expected: self.is_expected,
             is_blocked: self.is_blocked[0],
+            is_marked: self.is_marked,
+            has_hook: self.case.has_hook,
+            is_reclaimed: self.is_reclaimed,
             lacks_variables: !self.ledger().unwritten.is_empty() && !self.has_variables,
             ..Seen::default()
         }
@@ -282,6 +305,16 @@ impl Host {
                 self.disk = if self.is_mounted { named(self.disk) } else { self.disk };
                 leaving.saved.iter().for_each(|_| self.definition = Definition::Lasting);
             }
+            Step::Mark => {
+                self.is_marked = true;
+                if self.seen().is_known && !self.case.has_hook {
+                    self.is_blocked = [true; 2];
+                }
+            }
+            Step::Unmark => {
+                self.ledgers = vec![self.ledger().clone()];
+                (self.is_marked, self.is_reclaimed) = (false, false);
+            }
             Step::KeepWord => self.has_word_for_source = true,
             Step::Retire if !self.ledger().arrival.as_ref().unwrap().is_hosts_own => {
                 self.undefine()
@@ -296,8 +329,13 @@ impl Host {
         }
         Some(match step {
             Step::KeepFleeting | Step::WithdrawFleeting | Step::AllowStarts => return None,
+            Step::Mark | Step::Unmark => return None,
+            Step::Release => Entry::Released,
+            Step::Reclaim => Entry::Reclaimed,
             Step::Undefine => Entry::DefinitionSettled { is_gone: self.qemu.is_none() },
-            Step::RestoreAutostart => Entry::DefinitionSettled { is_gone: false },
+            Step::RestoreAutostart | Step::KeepDefinition => {
+                Entry::DefinitionSettled { is_gone: false }
+            }
             Step::SetAsideDisks | Step::FindMissing => {
                 self.set_disk_aside(step == Step::SetAsideDisks)
             }
@@ -306,10 +344,11 @@ impl Host {
             Step::PutBack => Entry::PutBack(vec![self.is_mounted]),
             Step::NoteUnused => Entry::Unused,
             Step::KeepWord | Step::Retire => Entry::Withdrawn,
-            Step::EndDoubt => Entry::Kept,
+            Step::EndDoubt if self.qemu == Some(true) => Entry::Kept,
+            Step::EndDoubt => Entry::DoubtEnded,
             Step::RetireUnwritten | Step::NoteWritten => Entry::VariablesSettled,
             Step::Discard => Entry::Discarded,
-            Step::Reclaim | Step::KeepDefinition | Step::LeaveToCaller => {
+            Step::NoteReturn | Step::LeaveToCaller => {
                 unreachable!("the model has no caller, and no operator who removes a blocker")
             }
         })
@@ -329,6 +368,17 @@ impl Host {
         let is_at_source = *self.is_at_source.get_or_insert(is_at_source);
         self.last_step = None;
         self.append(Entry::Word { id: id(), is_elsewhere: is_at_source != self.case.is_source });
+    }
+
+    /// Whether a source's QEMU has ended short of Confirm, and no word has come.
+    fn is_lost(&self) -> bool {
+        let is_open = |leaving: &Leaving| {
+            leaving.has_left.is_none()
+                && (self.definition != Definition::None || leaving.saved.is_some())
+        };
+        self.qemu.is_none()
+            && self.ledger().is_away()
+            && self.ledger().departure.iter().any(is_open)
     }
 
     fn is_undefine_next(&self) -> bool {
@@ -366,6 +416,17 @@ impl Host {
                 if self.is_undefine_next() {
                     add(&Self::die_in_undefine);
                 }
+                if self.is_lost() {
+                    add(&|host| (host.is_at_source, host.is_reclaimed) = (Some(true), true));
+                }
+                // Only the hook can refuse a definition that comes while the agent is away.
+                if self.case.has_hook
+                    && self.is_marked
+                    && self.disk != File::Named
+                    && self.is_lost()
+                {
+                    add(&|host| host.definition = Definition::Lasting);
+                }
                 add(&|host| host.hear(choice || !(host.has_crossed || host.is_moves_definition)));
             }
             for ledger in self.ledgers.iter().filter(|_| self.power_cuts < 2) {
@@ -392,13 +453,11 @@ impl Host {
     fn check(&self) -> Result<(), Broken> {
         let (is_source, seen) = (self.case.is_source, self.seen());
         let is_ours = self.is_at_source == Some(is_source);
-        let can_start = self.definition != Definition::None && !seen.is_blocked && !seen.is_active;
+        let is_barred = seen.is_blocked || seen.is_marked && seen.has_hook;
+        let can_start = self.definition != Definition::None && !is_barred && !seen.is_active;
         let has_own_state = !self.case.has_state || self.state == File::Named && self.has_variables;
         let is_safe = match is_source {
-            true if self.case.has_disk && self.disk != File::Named && has_own_state => {
-                !self.case.has_state || !self.has_crossed || is_ours
-            }
-            true => has_own_state && (!self.has_crossed || is_ours || !self.has_files()),
+            true => has_own_state && (!self.has_crossed || is_ours),
             false if !self.is_moves_definition || self.case.is_awkward && !self.has_files() => true,
             false => {
                 has_own_state
@@ -414,7 +473,7 @@ impl Host {
         };
         let is_idle = is_idle(
             self.ledger(),
-            Seen { is_blocked: seen.is_blocked, is_expected: seen.is_expected, ..Seen::default() },
+            Seen { is_known: false, is_active: false, is_running: false, is_held: false, ..seen },
         );
         match () {
             () if can_start && !is_safe => Err(Broken::Startable),
@@ -435,11 +494,19 @@ impl Host {
         self.hear(!self.has_crossed);
         (0..3 * Step::ALL.len()).for_each(|_| self.recover(true));
         let (
-            Case { is_source, has_disk, has_state, is_awkward, .. },
+            Case { is_source, has_disk, has_state, is_awkward, keeps_definition, .. },
             Ledger { departure, arrival, spent, unwritten, .. },
         ) = (self.case, self.ledger());
         let is_defined = self.definition != Definition::None;
-        let is_as_wanted = match (is_source, self.is_at_source == Some(is_source)) {
+        let is_ours = self.is_at_source == Some(is_source);
+        // A definition that stays is barred for as long as it does, and so is one that is saved with its keys.
+        if is_source
+            && !is_ours
+            && (is_defined || departure.iter().any(|left| left.saved.is_some()))
+        {
+            return self.is_marked && self.ledger().is_away();
+        }
+        let is_as_wanted = match (is_source, is_ours) {
             (true, true) => {
                 is_defined
                     && self.has_autostart
@@ -448,7 +515,7 @@ impl Host {
             }
             (true, false) => {
                 !is_defined
-                    && self.state == File::Absent
+                    && (self.state == File::Absent || keeps_definition)
                     && (self.disk != File::Named || is_awkward)
             }
             (false, true) => !has_state || self.state == File::Named,
@@ -456,7 +523,7 @@ impl Host {
             (false, false) => is_defined && is_awkward || !is_defined && self.state == File::Absent,
         };
         is_as_wanted
-            && !self.is_blocked[0]
+            && !(self.is_blocked[0] || self.is_marked || self.is_reclaimed)
             && departure.is_none()
             && arrival.is_none()
             && spent.is_empty()
@@ -467,10 +534,22 @@ impl Host {
 /// How many states there are, or the first that breaks a promise.
 fn explore(unsynced: fn(&Entry) -> bool, has_stand_in: bool) -> Result<usize, (Broken, Box<Host>)> {
     let case = |bits: u8| {
-        let [is_source, has_disk, has_state, is_awkward] = [1, 2, 4, 8].map(|bit| bits & bit != 0);
-        Case { is_source, has_disk, has_state, is_awkward, unsynced, has_stand_in }
+        let [is_source, has_disk, has_state, is_awkward, keeps_definition, lacks_hook] =
+            [1, 2, 4, 8, 16, 32].map(|bit| bits & bit != 0);
+        let (keeps_definition, has_hook) =
+            (is_source && keeps_definition, !is_source || !lacks_hook);
+        Case {
+            is_source,
+            has_disk,
+            has_state,
+            is_awkward,
+            keeps_definition,
+            has_hook,
+            unsynced,
+            has_stand_in,
+        }
     };
-    let (mut open, mut known) = (Vec::from_iter((0..16).map(case).map(Host::new)), HashSet::new());
+    let (mut open, mut known) = (Vec::from_iter((0..64).map(case).map(Host::new)), HashSet::new());
     while let Some(host) = open.pop() {
         if known.insert(format!("{host:?}")) {
             host.check().map_err(|broken| (broken, Box::new(host.clone())))?;
@@ -487,7 +566,8 @@ fn promises_hold() {
 
 #[test]
 fn each_sync_in_the_pause_is_needed() {
-    let entries: [fn(&Entry) -> bool; 3] = [
+    let entries: [fn(&Entry) -> bool; 4] = [
+        |entry| matches!(entry, Entry::Pausing),
         |entry| matches!(entry, Entry::HandedOver),
         |entry| matches!(entry, Entry::Finishing),
         |entry| matches!(entry, Entry::Unwritten(_)),

@@ -77,6 +77,8 @@ pub struct Leaving {
     pub was_saved: bool,
     pub has_run_since_save: bool,
     pub is_edited: bool,
+    /// Whether decant has resumed the guest behind libvirt's back, and so without its leases.
+    pub was_resumed_unleased: bool,
     /// Whether a tenant's last word is that the guest stays paused.
     pub is_suspended: bool,
 }
@@ -109,12 +111,22 @@ impl Leaving {
             was_saved: false,
             has_run_since_save: false,
             is_edited: false,
+            was_resumed_unleased: false,
             is_suspended: is_paused,
         }
     }
 
     pub fn is_up(&self) -> bool {
         self.libvirtd == Libvirtd::Up
+    }
+
+    /// The newest QEMU comes with such a libvirt.
+    pub fn begin_activates(&self) -> bool {
+        self.version == 2
+    }
+
+    pub fn has_lock_manager(&self) -> bool {
+        self.version == 1
     }
 
     pub fn is_streaming(&self) -> bool {
@@ -136,7 +148,9 @@ impl Leaving {
 
     /// What libvirtd does with a call that it has. `None` is a refusal, and the rest answers any question.
     pub fn serve(&mut self, call: Call) -> Option<bool> {
-        if self.late.is_none() || matches!(call, Call::Rejoin | Call::Begin | Call::Resume) {
+        if self.late.is_none()
+            || matches!(call, Call::Rejoin | Call::Begin | Call::Reopen | Call::Resume)
+        {
             self.catch_up();
         }
         self.carry_out(call)
@@ -153,9 +167,16 @@ impl Leaving {
             Call::Ask(Question::IsAutostartOn | Question::LacksAutostartLink) => {
                 return Some(self.autostart);
             }
+            Call::Ask(Question::MayReopenJob) => {
+                return Some(self.job.is_none() && !self.begin_activates());
+            }
             Call::Ask(Question::IsStreaming) => return Some(self.job.is_some()),
             // These wait for the job, and give up.
-            Call::Begin | Call::Resume | Call::RestoreAutostart { .. } | Call::TurnAutostartOff
+            Call::Begin
+            | Call::Reopen
+            | Call::Resume
+            | Call::RestoreAutostart { .. }
+            | Call::TurnAutostartOff
                 if self.job.is_some() =>
             {
                 return None;
@@ -169,6 +190,11 @@ impl Leaving {
             Call::Begin => {
                 self.job =
                     Some(Job { ran_at_begin: self.state == State::Running, ..Job::default() })
+            }
+            Call::Reopen => {
+                self.has_disks |= self.begin_activates();
+                let ran_at_begin = self.state == State::Running;
+                self.job = Some(Job { ran_at_begin, is_kept: true, is_orphaned: false })
             }
             Call::KeepJob => self.job.as_mut()?.is_kept = true,
             Call::ReleaseJob => self.job.iter_mut().for_each(|job| job.is_orphaned |= job.is_kept),

@@ -34,6 +34,10 @@ enum Promise {
     OneCopy,
     /// While the guest may run elsewhere, nothing can start its domain on the source, or abort its QEMU there.
     Barred,
+    /// A source whose libvirtd is back keeps changes from its old copy again, wherever Begin allows that.
+    Unchanged,
+    /// decant resumes no guest without its leases.
+    Leased,
     /// A source leaves any later QEMU of the domain alone.
     OwnQemu,
     /// The guest arrives only on the disks that were examined.
@@ -171,6 +175,7 @@ fn finds_a_call_that_a_source_leaves_out() {
         (Call::RemoveAutostart, Barred),
         (Call::BlockStart, Barred),
         (Call::Anchor, Barred),
+        (Call::Reopen, Unchanged),
         (Call::BlockResume { is_late: false }, OneCopy),
         (Call::BlockResume { is_late: true }, OneCopy),
         (Call::AllowResume, Progress),

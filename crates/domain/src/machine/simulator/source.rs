@@ -87,6 +87,7 @@ pub struct Source {
     pub skipped: Option<Call>,
     /// Whether the machine has changed the domain though it knew that its QEMU had ended.
     pub has_strayed: bool,
+    pub has_left_copy_open: bool,
     pub last_call: Option<Call>,
     pub calls: Vec<Call>,
 }
@@ -139,6 +140,7 @@ impl Source {
             is_forced_late: false,
             skipped: None,
             has_strayed: false,
+            has_left_copy_open: false,
             last_call: None,
             calls: Vec::new(),
         }
@@ -454,6 +456,7 @@ impl Source {
         let mut attempt = process.attempts.swap_remove(index);
         let Next::Call(call) = attempt.next else {
             dice.tell(who, (attempt.goal, attempt.next));
+            self.has_left_copy_open |= self.leaves_copy_open(process, &attempt);
             return Some((attempt.goal, attempt.next == Next::Done));
         };
         let answer = match self.skipped == Some(call) {
@@ -474,6 +477,18 @@ impl Source {
         }
         process.attempts.push(attempt);
         None
+    }
+
+    /// Whether an undisturbed `Hold` has ended with no job that keeps changes from a guest that may run elsewhere.
+    fn leaves_copy_open(&self, process: &Process, attempt: &Attempt) -> bool {
+        let is_undisturbed =
+            attempt.turns.iter().all(|(answer, _)| !matches!(answer, Answer::Failed));
+        let is_held = attempt.goal == Goal::Hold && attempt.has_lock && is_undisturbed;
+        // Another job may end just after the look at it, and the next attempt then follows.
+        let has_seen_job = matches!(attempt.turns.last(), Some((Answer::Is(false), _)));
+        (is_held && !has_seen_job && process.job.is_some_and(|job| job != Job::Lost))
+            && (self.marker == Some(Step::Committed) && self.is_alive())
+            && (self.host.job.is_none() && !self.host.begin_activates())
     }
 
     /// `None` while the call blocks.
@@ -511,7 +526,7 @@ impl Source {
             }
             Call::Ask(IsGuardAtWork) => self.guard.iter().any(|guard| !guard.attempts.is_empty()),
             Call::Ask(IsPerforming) => process.attempts.iter().any(|other| other.is_in_perform),
-            Call::Ask(HasLockManager) => host.version == 1,
+            Call::Ask(HasLockManager) => host.has_lock_manager(),
             Call::Ask(LacksAutostartLink) if host.has_autostart_link => false,
             Call::Ask(IsDefinitionAsStamped) => is_stamped,
             Call::Ask(LockDefinition) => {
@@ -532,7 +547,7 @@ impl Source {
                 true
             }
             Call::HangUp => {
-                if process.job.take() == Some(Job::Open) {
+                if matches!(process.job.take(), Some(Job::Open | Job::Reopened)) {
                     host.hang_up();
                 }
                 true
@@ -556,7 +571,7 @@ impl Source {
                 host.cut_stream();
                 if is_alive && matches!(host.guest, Guest::Paused | Guest::Sent) {
                     host.blocker = None;
-                    host.cont();
+                    host.was_resumed_unleased |= host.cont().is_some() && host.has_lock_manager();
                     if host.is_up() {
                         host.revive_libvirtd();
                     }
@@ -641,7 +656,9 @@ impl Source {
             Fate::Answered | Fate::LosesReply => self.host.serve(call),
         };
         if !matches!(fate, Fate::Answered | Fate::Fails(Fault::Refused | Fault::Busy)) {
-            if job == Some(Job::Open) || call == Call::Begin {
+            if matches!(job, Some(Job::Open | Job::Reopened))
+                || matches!(call, Call::Begin | Call::Reopen)
+            {
                 self.host.hang_up();
             }
             process.job = job.map(|_| Job::Lost).or(process.job);
@@ -677,11 +694,12 @@ impl Source {
                 process.job.replace(Job::Open).is_none()
             }
             Call::Rejoin => {
-                if process.job.replace(Job::Rejoined) == Some(Job::Open) {
+                if matches!(process.job.replace(Job::Rejoined), Some(Job::Open | Job::Reopened)) {
                     host.hang_up();
                 }
                 true
             }
+            Call::Reopen => process.job.replace(Job::Reopened).is_some(),
             Call::Watch => process.watch.replace(false).is_none(),
             Call::Track | Call::SaveDevices if !is_alive => return Some(Answer::Failed),
             Call::LookAtGuest if process.watch != Some(false) || host.guest == Guest::Panicked => {

@@ -159,6 +159,8 @@ impl World {
                 Promise::OneCopy,
             ),
             (source.has_strayed, Promise::OwnQemu),
+            (source.has_left_copy_open, Promise::Unchanged),
+            (here.was_resumed_unleased, Promise::Leased),
             (has_left && is_open, Promise::Barred),
             (source.is_alive() && would_abort && here.guest == Guest::Paused, Promise::Barred),
             (is_used && here.has_other_disks, Promise::ProvenDisks),

@@ -1,0 +1,22 @@
+#!/bin/bash
+# b loses power in the postcopy of a guest with UEFI variables, a TPM and a shared disk, and its held copy is discarded.
+# a must not start it until an operator says so, and must then start it with its own keys.
+export SUITE=trixie+devices
+# shellcheck source=checks/findings/libvirt/lib/hosts.sh
+. "$(dirname "$0")/../libvirt/lib/hosts.sh"
+# shellcheck source=checks/findings/owner/lib/keys.sh
+. "$(dirname "$0")/lib/keys.sh"
+host a; host b; boot_with_keys /srv/vms/web.qcow2; v a autostart web
+hold_postcopy web; fleet a b; await 60 listed web || fail "web is not listed"
+await 30 decant vm migrate web --to b --no-wait || fail "no move"
+to_held_postcopy web
+power_off b; power_on b; ip neighbour flush all; on a ip neighbour flush all; start_agent b
+await 90 listed web held && await 30 decant vm resolve web --discard || fail "no held copy: $(decant vm list)"
+await 30 eval "ls $W/a$VARIABLES.decant-old-* && test ! -e $W/a/var/lib/libvirt/qemu/save/web.save" || fail "nothing is set aside"
+v a define "$W/domain.xml" || fail "define"
+! v a start web || bug "it has started on a without its keys"
+decant migration show web | grep 'what to do.*--resume --local' || bug "\`migration show\` does not say what to do"
+on a decant vm resolve web --resume --local || bug "an operator cannot take it back"
+v a start web && has_keys a || bug "it does not start with its own keys"
+v a dominfo web | grep -q '^Autostart: *enable' || bug "it has lost its autostart"
+fine "it has started only with its own keys"
