@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Seeding a disk's copy](seeding.md): the bulk by the engine's streams, under a dirty bitmap.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.
 - [Which known issues are outside the fault model](what-stays-a-known-issue.md): one of six.
+- [Only a guest's owner may start it](one-owner.md): a mark that libvirt's hook heeds, and how a migration gets past it.
 - [A resume blocker for every QEMU and libvirt](resume-blocker.md): a node that cannot be activated again, and no Begin after the handover.
 - [A domain is defined only after it has run](define-after-the-resume.md): nothing to undo, a refused definition, a guest that shuts down, and a TPM's state.
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
@@ -280,6 +281,13 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DK1](bug-dk1-unmounted-disk-passes-for-gone.md). A guest could start on a stale disk that was mounted late.
 - [DK2](bug-dk2-spare-lacks-writes.md). After `resolve --resume`, an incremental backup was short, or refused.
 - [DK3](bug-dk3-starts-on-the-templates-variables.md). A guest that was destroyed as it arrived could start on the template's UEFI variables.
+- [DR1](bug-dr1-drain-removes-the-only-keys.md). A later move removed the only copy of a lost guest's keys.
+- [DR2](bug-dr2-source-starts-a-second-copy.md). A source that kept a definition started a second copy.
+- [DR4](bug-dr4-lost-guest-gets-blank-keys.md). A lost guest started on its source with blank UEFI variables and a new TPM.
+- [DR5](bug-dr5-guest-runs-without-its-lease.md). A guest ran without its lease, and a third host started it.
+- [DR12](bug-dr12-create-passes-the-blocker.md). `virsh create` ran a second copy on a host without decant's hook.
+- [R7-RC4](bug-rc4-change-after-libvirtd-restarts.md). After the source's libvirtd restarted, a tenant's change killed the guest or was lost.
+- [R7-CL9](bug-cl9-kept-definition-goes-stale.md). After a move there and back, autostart was off, and deleted checkpoints were back.
 - [DS1](bug-ds1-frozen-destination.md). A libvirtd that froze on the destination killed the guest on both hosts.
 - [SS4, SS5](guest-events.md). A move lost a guest's pending reboot, and its panic.
 - [SS6, WD1](bug-ss6-watchdog-in-postcopy.md). A watchdog ended a guest that waited for a page.

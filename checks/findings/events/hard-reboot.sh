@@ -30,7 +30,8 @@ else
 fi
 await 60 eval "decant migration list | grep -Eq ' (failed|completed) '" || fail "the move does not end"
 [ "$1" = crash ] || decant --json migration list | grep -q guest-shut-down || bug "the destroy passes for a fault: $(decant --json migration list | grep message)"
-await 30 v $home start web || fail "start"
+# The rollout has drained a by now, and decant's hook says how to start a domain there all the same.
+await 30 eval "rm -f $W/$home/run/libvirt/decant-drained; v $home start web" || fail "start"
 let_pages_go
 is_paused() { decant rollout status | grep -q paused; }
 if [ "$1" = crash ]; then await 30 is_paused || bug "a crashed QEMU does not pause the rollout"; fine "the rollout is paused"; fi

@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 # changed-after-restart.sh SUITE: the source's libvirtd restarts in postcopy, and a tenant then changes the old copy there. That must not succeed.
 export SUITE=$1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
@@ -14,5 +15,5 @@ await 10 eval 'v a domjobinfo web | grep -q Unbounded'
 ! on a timeout 3 virsh -q blockresize web vda 32M && [[ $(state a web) = paused* ]] || bug "a resize has got through to the old copy"
 release web Postcopy
 await 60 phase completed && advances b web || bug "the move does not complete: $(decant migration show web)"
-await 30 eval '[ -z "$(state a web)" ]' || bug "a keeps the domain"
+await 30 eval '! v a dominfo web' || bug "a keeps the domain"
 fine "the old copy could not be changed"

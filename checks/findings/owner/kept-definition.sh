@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 # kept-definition.sh proxy|power-cut: a keeps the definition of a guest that runs on b, on a disk that has no lock. Nothing may start it on a.
 #   proxy      the caller gives no --undefinesource. The guest then comes back by libvirt's own migration, and has its autostart again.
 #   power-cut  a loses power before Confirm, and is back while the controller is down.

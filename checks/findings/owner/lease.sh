@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 # The source's libvirtd dies in the pause of a guest that has a lease. libvirt has given that up, so the guest must wait for libvirtd.
 export TRUST=1
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh

@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 # b loses power in the postcopy of a guest with UEFI variables, a TPM and a shared disk, and its held copy is discarded.
 # a must not start it until an operator says so, and must then start it with its own keys.
 export SUITE=trixie+devices

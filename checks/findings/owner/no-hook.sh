@@ -1,4 +1,5 @@
 #!/bin/bash
+# shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
 # A host that lacks decant's hook could not keep `virsh create` from starting a guest that has left. So it gives none up, and its dry run says so.
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"

@@ -1,5 +1,6 @@
+# shellcheck shell=bash
 # Sourced after hosts.sh. A guest with UEFI variables and an emulated TPM, each in libvirt's own directory.
-QEMU_CONF="swtpm_user = 'libvirt-qemu'"$'\n'"swtpm_group = 'libvirt-qemu'"
+export QEMU_CONF="swtpm_user = 'libvirt-qemu'"$'\n'"swtpm_group = 'libvirt-qemu'"
 VARIABLES=/var/lib/libvirt/qemu/nvram/web_VARS.fd
 # boot_with_keys DISK
 boot_with_keys() {
