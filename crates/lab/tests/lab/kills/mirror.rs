@@ -462,7 +462,8 @@ fn a_power_cut_just_after_the_resume_loses_no_write_and_bars_no_later_move() {
         rig.settle("web")?;
         fs::write(&guest.console, "")?;
         rig.virsh("a", "start web").expect_err("it starts on the disk that it left");
-        rig.script("a", &format!("mv {LOCAL}/web.decant-old-* {LOCAL}/web"))?;
+        let decant = rig.testbed.options.decant.display();
+        rig.run("a", &format!("{decant} vm resolve web --resume --local"))?;
         rig.virsh("a", "start web").and(rig.virsh("a", "autostart web"))?;
         guest.await_tick(rig).and(rig.settle("web"))?;
         table.migrate(&mut guest, "b")?;
