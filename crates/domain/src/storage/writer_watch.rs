@@ -44,8 +44,17 @@ struct Stamp {
 struct Seen {
     /// Never cleared.
     has_writer: bool,
-    /// Whether a stranger has opened a file since the last search for writers.
-    has_opener: bool,
+    /// The strangers that have opened a file since the last search for writers.
+    openers: BTreeSet<u32>,
+    has_searched: bool,
+}
+
+/// Where a writer that has yet to close its file is looked for.
+#[derive(Clone, Copy)]
+enum Search {
+    /// Those that have opened a file may have passed it on.
+    AllProcesses,
+    Openers,
 }
 
 impl WriterWatch {
@@ -62,7 +71,7 @@ impl WriterWatch {
             let stamp = bases.contains(path).then(|| Stamp::of(&storage, handle)).transpose()?;
             files.push(Watched { path: path.clone(), handle, stat, stamp });
         }
-        let seen = Seen { has_writer: false, has_opener: true }.into();
+        let seen = Seen { has_writer: false, openers: BTreeSet::new(), has_searched: false }.into();
         Ok(Self { storage, watch, files, seen })
     }
 
@@ -83,8 +92,17 @@ impl WriterWatch {
     /// Whether any process but those `own` ones may have written to a file since the start. A watch that
     /// fails says so too.
     pub fn has_seen_others(&self, own: &[u32]) -> bool {
+        self.judge(own, Search::AllProcesses)
+    }
+
+    /// The same, in a time that a paused guest can wait for. Call it soon after [`Self::has_seen_others`].
+    pub fn has_just_seen_others(&self, own: &[u32]) -> bool {
+        self.judge(own, Search::Openers)
+    }
+
+    fn judge(&self, own: &[u32], search: Search) -> bool {
         let mut seen = self.seen.lock();
-        if let Err(error) = self.look(&mut seen, own) {
+        if let Err(error) = self.look(&mut seen, own, search) {
             tracing::info!(%error, "cannot tell who has written to a disk");
             seen.has_writer = true;
         }
@@ -99,10 +117,18 @@ impl WriterWatch {
         })
     }
 
-    fn look(&self, seen: &mut Seen, own: &[u32]) -> io::Result<()> {
+    fn look(&self, seen: &mut Seen, own: &[u32], search: Search) -> io::Result<()> {
         self.read_events(seen, own)?;
-        if !seen.has_writer && std::mem::take(&mut seen.has_opener) {
-            seen.has_writer = self.has_open_writer(own)?;
+        let mut pids = std::mem::take(&mut seen.openers);
+        if !(seen.has_writer || seen.has_searched && pids.is_empty()) {
+            if matches!(search, Search::AllProcesses) || !seen.has_searched {
+                let processes = fs::read_dir("/proc")?.flatten();
+                pids.extend(
+                    processes.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok()),
+                );
+            }
+            seen.has_searched = true;
+            seen.has_writer = pids.iter().any(|&pid| self.has_open(pid) && is_stranger(pid, own));
             // A writer may have closed its file during the search.
             self.read_events(seen, own)?;
         }
@@ -117,20 +143,15 @@ impl WriterWatch {
     fn read_events(&self, seen: &mut Seen, own: &[u32]) -> io::Result<()> {
         let Some(watch) = self.watch else { return Ok(()) };
         let users = self.storage.users(watch)?;
-        let has_stranger = |pids: &BTreeSet<u32>| pids.iter().any(|&pid| is_stranger(pid, own));
-        seen.has_writer |= has_stranger(&users.writers);
-        seen.has_opener |= has_stranger(&users.openers);
+        seen.has_writer |= users.writers.iter().any(|&pid| is_stranger(pid, own));
+        seen.openers.extend(users.openers.into_iter().filter(|&pid| is_stranger(pid, own)));
         Ok(())
     }
 
-    fn has_open_writer(&self, own: &[u32]) -> io::Result<bool> {
-        let processes = fs::read_dir("/proc")?.flatten();
-        let mut pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        Ok(pids.any(|pid: u32| {
-            let open = open_files(pid.cast_signed()).unwrap_or_default();
-            open.iter().any(|(fd, name)| self.is_written_by(pid, *fd, name))
-                && is_stranger(pid, own)
-        }))
+    /// Whether that process has one of the files open for writing.
+    fn has_open(&self, pid: u32) -> bool {
+        let open = open_files(pid.cast_signed()).unwrap_or_default();
+        open.iter().any(|(fd, name)| self.is_written_by(pid, *fd, name))
     }
 
     /// Follows a descriptor only if it seems to be a watched file's, since other storage may hang.

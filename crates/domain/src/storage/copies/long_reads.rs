@@ -10,8 +10,13 @@ use std::{fs, io};
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{major, minor};
 
+use crate::storage::seed::direct::DirectFile;
+
 /// How long a finished read counts for. Another host's writes to a LUN change no [`stamp`].
 const VALIDITY: Duration = Duration::from_secs(3600);
+
+/// Begins the [`stamp`] of a device whose writes the kernel does not count.
+const UNCOUNTED: &str = "uncounted";
 
 /// The reads that have outlasted an attempt.
 static READS: Mutex<BTreeMap<String, Arc<Read>>> = Mutex::new(BTreeMap::new());
@@ -44,6 +49,10 @@ pub(crate) fn await_blank(
             }
             found.map(Some).map_err(io::Error::other)
         }
+        _ if stamp.starts_with(UNCOUNTED) => Err(io::Error::other(
+            "it is too large to be read in one attempt, and with its queue's `iostats` off nothing \
+             would show that it has stayed blank until the next; turn that on",
+        )),
         _ => {
             READS.lock().insert(name, read.clone());
             Ok(None)
@@ -73,7 +82,8 @@ impl Read {
     }
 }
 
-/// Changes whenever this host writes to the file or device at `path`, or puts another there.
+/// Changes whenever this host writes to the file or device at `path`, or puts another there. That of a device
+/// with `iostats` off only says so.
 pub(crate) fn stamp(path: &Path) -> io::Result<String> {
     /// Its place in the kernel's `Documentation/block/stat.rst`.
     const SECTORS_WRITTEN: usize = 6;
@@ -85,7 +95,14 @@ pub(crate) fn stamp(path: &Path) -> io::Result<String> {
     let read = |name| fs::read_to_string(format!("{device}/{name}"));
     let (counters, size) = (read("stat")?, read("size")?);
     let written = counters.split_whitespace().nth(SECTORS_WRITTEN);
-    Ok(format!("{:?}", (&device, file.ino(), read("diskseq").ok(), size, written)))
+    // A partition has no queue of its own. Device mapper has long counted whatever this says.
+    let setting = read("queue/iostats").or_else(|_| read("../queue/iostats"));
+    let is_uncounted = setting.is_ok_and(|setting| setting.trim() == "0") && {
+        DirectFile::new(fs::File::open(path)?, false)?.read(0, &mut [0; 4096])?;
+        read("stat")? == counters
+    };
+    let mark = if is_uncounted { UNCOUNTED } else { "" };
+    Ok(format!("{mark}{:?}", (&device, file.ino(), read("diskseq").ok(), size, written)))
 }
 
 /// As [`stamp`], but a new owner or label, which libvirt gives a file in Prepare, does not change it.
@@ -102,6 +119,16 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
+
+    #[test]
+    fn no_later_attempt_takes_the_outcome_for_a_device_whose_writes_are_not_counted() {
+        let (finish, finished) = mpsc::channel();
+        let (place, slow) =
+            (("disk".into(), UNCOUNTED.into()), move || Ok(finished.recv().unwrap()));
+        let refusal = await_blank(place, Duration::ZERO, slow).unwrap_err();
+        assert!(refusal.to_string().contains("`iostats` off"));
+        finish.send(true).unwrap();
+    }
 
     #[test]
     fn an_unfinished_read_proves_nothing_and_a_later_attempt_takes_its_outcome() {

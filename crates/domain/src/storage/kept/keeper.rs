@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use decant_api::disks::{Expected, Image};
 use decant_api::seeds::{SeedOrder, SeedOrigin};
@@ -50,7 +50,9 @@ struct Shared {
     domain: Domain,
     source: String,
     expires_ms: AtomicU64,
-    has_sealed: AtomicBool,
+    /// How many seeds the latest pass has opened, and how many the last one that was closed has sealed.
+    opened: AtomicUsize,
+    sealed: AtomicUsize,
     is_ended: AtomicBool,
 }
 
@@ -62,8 +64,9 @@ impl SeedKeeper {
         (domain, order): (Domain, &SeedOrder),
     ) -> io::Result<Self> {
         let (libvirt, source) = (libvirt.clone(), order.source.clone());
-        let (expires_ms, has_sealed, is_ended) = Default::default();
-        let shared = Shared { libvirt, flows, domain, source, expires_ms, has_sealed, is_ended };
+        let (expires_ms, opened, sealed, is_ended) = Default::default();
+        let shared =
+            Shared { libvirt, flows, domain, source, expires_ms, opened, sealed, is_ended };
         let shared = Arc::new(shared);
         shared.renew(order)?;
         let own = shared.clone();
@@ -86,14 +89,15 @@ impl SeedKeeper {
         self.shared.expires_ms.load(Relaxed)
     }
 
-    /// Whether its time is up, or its seeds have gone or been used. Its source would not notice the latter.
+    /// Whether its time is up, or one of its seeds has gone or been used. Its source would not notice the latter.
     pub fn is_over(&self) -> bool {
-        let Shared { domain, has_sealed, .. } = &*self.shared;
-        let is_kept = || {
-            let mut seeds = Stock::latest().seeds.into_iter();
-            seeds.any(|seed| seed.domain.uuid == domain.uuid && seed.origin == SeedOrigin::Ahead)
-        };
-        now_ms() >= self.expires_ms() || has_sealed.load(Relaxed) && !is_kept()
+        let Shared { domain, sealed, .. } = &*self.shared;
+        // First, since the stock is taken before this is raised.
+        let sealed = sealed.load(Relaxed);
+        let seeds = Stock::latest().seeds.into_iter();
+        let kept = seeds
+            .filter(|seed| seed.domain.uuid == domain.uuid && seed.origin == SeedOrigin::Ahead);
+        now_ms() >= self.expires_ms() || kept.count() < sealed
     }
 }
 
@@ -124,15 +128,19 @@ impl Shared {
                     _ => Answer::Refused(error.to_string()),
                 }),
             },
-            Question::Close { flow, version } => {
-                match pass::close(self.domain.uuid, flow, version) {
+            Question::Close { flow, version, is_compared } => {
+                match pass::close(self.domain.uuid, flow, version.filter(|_| is_compared)) {
                     Ok(()) => Answer::Closed,
                     Err(error) => Answer::Busy(format!("cannot seal its seeds: {error}")),
                 }
             }
         };
         refresh_stock();
-        self.has_sealed.fetch_or(matches!(answer, Answer::Closed), Relaxed);
+        match &answer {
+            Answer::Opened { disks, .. } => self.opened.store(disks.len(), Relaxed),
+            Answer::Closed => self.sealed.store(self.opened.load(Relaxed), Relaxed),
+            Answer::Busy(_) | Answer::Refused(_) => {}
+        }
         answer
     }
 
@@ -173,7 +181,7 @@ impl Shared {
         drop(booking);
         let (flows, claim) = ((&*self.flows, &*self.source), loan.into_claim());
         let ticket = pass::open(flows, (domain, claim), seeds, bases)?;
-        Ok(Answer::Opened { ticket, disks: holdings })
+        Ok(Answer::Opened { ticket, disks: holdings, watches_bases: true })
     }
 
     /// Makes or takes a partial copy for the `target`. The register has its name before the file does.

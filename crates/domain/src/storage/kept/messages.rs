@@ -17,6 +17,9 @@ pub(super) enum Question {
     Close {
         flow: u64,
         version: Option<Version>,
+        /// Whether a comparison stands behind that version. 0.4.0 makes none, and does not say.
+        #[serde(default)]
+        is_compared: bool,
     },
 }
 
@@ -36,6 +39,9 @@ pub(super) enum Answer {
     Opened {
         ticket: Ticket,
         disks: BTreeMap<PathBuf, Holding>,
+        /// Whether the pass watches the seeds' bases too. 0.4.0 does not, and does not say.
+        #[serde(default)]
+        watches_bases: bool,
     },
     Closed,
     /// Something is in the way that may pass.

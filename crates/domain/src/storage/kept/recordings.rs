@@ -105,7 +105,7 @@ pub(super) fn holds_for(
 ) -> Result<Holds, SeedError> {
     let doubt = match version {
         None => Doubt::Uncompared,
-        Some(version) => match recorded_bytes((connection, domain), &[disk], version, need)? {
+        Some(version) => match stale_bytes((connection, domain), &[disk], version, need)? {
             Ok(_) => return Ok(Holds::Recorded(bitmap_name(version))),
             Err(_) if Sabotage::LostBitmapTrusted.is_on() => {
                 let shapes = shapes_of((connection, domain), std::slice::from_ref(disk))?;
@@ -124,7 +124,7 @@ pub(super) fn holds_for(
 }
 
 /// What the `disks`' bitmaps have recorded since that version, or why they cannot be trusted.
-fn recorded_bytes(
+pub(super) fn stale_bytes(
     (connection, domain): Monitor<'_>,
     disks: &[&Disk],
     version: Version,
@@ -188,35 +188,6 @@ pub(super) fn begin(
     }
     prune((connection, domain))?;
     mark_ends((connection, domain), &recording).map(|()| need)
-}
-
-/// [`begin`], for a destination that watches its seeds' bases.
-pub(super) fn begin_ahead(
-    monitor: Monitor<'_>,
-    versions: (Version, &[Version]),
-    disks: &[Disk],
-    expires_ms: u64,
-) -> Result<(), SeedError> {
-    begin(monitor, versions, (disks, true), expires_ms).map(drop)
-}
-
-/// [`recorded_bytes`] of each seed.
-pub(super) fn stale_bytes(
-    (connection, domain): Monitor<'_>,
-    seeds: &[(&Disk, Option<Version>)],
-) -> Result<Vec<Option<u64>>, SeedError> {
-    let stale = |&(disk, version): &(&Disk, Option<Version>)| {
-        let stale = version
-            .map(|version| recorded_bytes((connection, domain), &[disk], version, Need::Hint));
-        Ok(stale.transpose()?.and_then(Result::ok))
-    };
-    seeds.iter().map(stale).collect()
-}
-
-/// [`expire`], by the domain.
-pub(super) fn expire_ahead(domain: &Domain, expires_ms: u64) -> Option<()> {
-    expire(domain.uuid, expires_ms);
-    None
 }
 
 /// `None` if not every writer of the disks would be seen.

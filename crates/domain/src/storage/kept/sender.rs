@@ -2,6 +2,9 @@
 //!
 //! It holds no job of libvirt's. A pass waits for a tenant's job to end, and fails if the disks change under it.
 //! The next then goes on from what the destination has.
+//!
+//! A seed is fresh only once a pass has compared it with its disk, and while a [recording](recordings) vouches
+//! for all that has changed since.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -19,7 +22,9 @@ use decant_vmm::blocks::{BlockFlows, FlowError, Outflow, Route, Ticket};
 use parking_lot::{Condvar, Mutex};
 
 use super::messages::{Answer, Holding, OfferedDisk, Question};
+use super::recordings::Need;
 use super::register::Version;
+use super::rules::Doubt;
 use super::{now_ms, recordings, rules};
 use crate::set_up::{Orderer, Request};
 use crate::storage::copies::copy_targets::can_be_made;
@@ -73,9 +78,10 @@ struct State {
     is_ended: bool,
 }
 
-/// The last pass that has come through.
+/// The last pass that has come through, with a comparison behind it.
 struct Sealed {
     version: Version,
+    need: Need,
     targets: Vec<String>,
     took: Duration,
     ended: Instant,
@@ -144,7 +150,7 @@ impl SeedSender {
         self.0.changed.notify_all();
         SENDERS.lock().bandwidth = order.order.bandwidth;
         share_bandwidth();
-        _ = recordings::expire_ahead(&self.0.domain, expires_ms);
+        recordings::expire(self.0.domain.uuid, expires_ms);
     }
 
     /// It never waits for libvirt or for storage.
@@ -241,9 +247,10 @@ impl Shared {
         let mut connection = self.libvirt.connect()?;
         let stale =
             sealed.as_ref().map(|last| self.stale_bytes(&mut connection, last)).transpose()?;
+        let stale = stale.and_then(Result::ok);
         let total_bytes = self.state.lock().status.total_bytes;
-        self.state.lock().status.stale_bytes = stale.flatten().unwrap_or(total_bytes);
-        match (&sealed, stale.flatten()) {
+        self.state.lock().status.stale_bytes = stale.unwrap_or(total_bytes);
+        match (&sealed, stale) {
             (Some(last), Some(stale)) => {
                 if !rules::is_due((stale, total_bytes), last.took, last.ended.elapsed()) {
                     return Ok(());
@@ -251,11 +258,15 @@ impl Shared {
             }
             _ => *sealed = None,
         }
-        let last = sealed.insert(self.pass(&mut connection, &qemu, sealed.is_some())?);
+        let last = match self.pass(&mut connection, &qemu, sealed.is_some())? {
+            None => self.pass(&mut connection, &qemu, true)?,
+            last => last,
+        };
+        let last = sealed.insert(last.ok_or(Doubt::Uncompared)?);
         let stale = self.stale_bytes(&mut connection, last)?;
         let status = &mut self.state.lock().status;
         status.stale_bytes = stale.unwrap_or(status.total_bytes);
-        Ok(())
+        Ok(stale.map(drop)?)
     }
 
     fn check_idle(&self) -> Result<(), Setback> {
@@ -270,20 +281,23 @@ impl Shared {
         &self,
         connection: &mut Connection,
         last: &Sealed,
-    ) -> Result<Option<u64>, SeedError> {
+    ) -> Result<Result<u64, Doubt>, SeedError> {
         let disks = connection.disks(&self.domain, false)?;
-        let copied = disks.iter().filter(|disk| last.targets.contains(&disk.target));
-        let seeds = Vec::from_iter(copied.map(|disk| (disk, Some(last.version))));
-        let stale = recordings::stale_bytes((connection, &self.domain), &seeds)?;
-        Ok(stale.into_iter().sum::<Option<u64>>().filter(|_| seeds.len() == last.targets.len()))
+        let copied =
+            Vec::from_iter(disks.iter().filter(|disk| last.targets.contains(&disk.target)));
+        if copied.len() != last.targets.len() {
+            return Ok(Err(Doubt::Graph));
+        }
+        recordings::stale_bytes((connection, &self.domain), &copied, last.version, last.need)
     }
 
+    /// `None` if it has filled a new seed, which the next pass will compare.
     fn pass(
         &self,
         connection: &mut Connection,
         qemu: &Process,
         is_refresh: bool,
-    ) -> Result<Sealed, Setback> {
+    ) -> Result<Option<Sealed>, Setback> {
         let (began, parameters) = (Instant::now(), Parameters::default());
         let (carrier, orderer) = (MigrationEngine::Decant, Orderer::Controller(&parameters));
         let request = Request { domain: &self.domain, carrier, orderer };
@@ -293,7 +307,7 @@ impl Shared {
         })?;
         let mut disks = self.seedable(connection, &description.images)?;
         if disks.is_empty() {
-            let why = "only a plain raw or qcow2 file is copied ahead, and it has none";
+            let why = "it has no disk that is copied ahead: a plain raw or qcow2 file, on no base but files";
             return Err(Setback::Refused(why.into()));
         }
         let all = Vec::from_iter(disks.values().map(|(disk, _)| disk.clone()));
@@ -308,7 +322,7 @@ impl Shared {
             backing_formats: disk.backing_formats.clone(),
             outline: outline_of(disk),
         });
-        let Answer::Opened { ticket, disks: holdings } =
+        let Answer::Opened { ticket, disks: holdings, watches_bases } =
             self.ask(&Question::Open(offered.collect()))?
         else {
             return Err(Setback::Refused("the destination's answer makes no sense".into()));
@@ -328,24 +342,33 @@ impl Shared {
         });
         let earlier = Vec::from_iter(earlier);
         let disks = Vec::from_iter(seeds.iter().map(|(disk, _)| disk.clone()));
+        // A pass onto an older seed compares it, or builds on a version that was compared.
+        let is_compared = seeds.iter().all(|(_, holding)| matches!(holding, Holding::Older(_)));
+        let is_seed_watched = watches_bases || disks.iter().all(|disk| disk.below.is_empty());
         let send = || {
-            // First, so that the new recording shows any shrink that the earlier one has yet to.
+            // First, so that the new recording shows whatever the earlier one has yet to.
             let (expires_ms, versions) = (self.state.lock().expires_ms, (version, &earlier[..]));
-            recordings::begin_ahead((connection, &self.domain), versions, &disks, expires_ms)?;
-            let holds = self.holds(connection, &seeds, outline_of)?;
+            let watched = (&disks[..], is_seed_watched);
+            let need =
+                recordings::begin((connection, &self.domain), versions, watched, expires_ms)?;
+            let holds = self.holds(connection, (&seeds, need), outline_of)?;
             self.state.lock().status.total_bytes = total_bytes;
             if !holds.iter().all(|holds| matches!(holds, Holds::Recorded(_))) {
                 self.state.lock().status.stale_bytes = total_bytes;
                 self.show(SeedState::Copying, None);
             }
-            self.send((qemu, ticket), &disks, &holds, version)
+            self.send((qemu, ticket), &disks, &holds, version).map(|()| need)
         };
         let sent = send();
-        let closed = self.ask(&Question::Close { flow, version: sent.is_ok().then_some(version) });
-        sent.and(closed)?;
+        let sealed = (sent.is_ok() && is_compared).then_some(version);
+        let closed = self.ask(&Question::Close { flow, version: sealed, is_compared });
+        let need = sent.and_then(|need| closed.map(|_| need))?;
+        if !is_compared {
+            return Ok(None);
+        }
         recordings::supersede((connection, &self.domain), &earlier)?;
         let targets = seeds.into_iter().map(|(disk, _)| disk.target).collect();
-        Ok(Sealed { version, targets, took: began.elapsed(), ended: Instant::now() })
+        Ok(Some(Sealed { version, need, targets, took: began.elapsed(), ended: Instant::now() }))
     }
 
     /// The disks whose seeds a destination can make with no key and no device of the guest's, by their paths.
@@ -374,7 +397,7 @@ impl Shared {
     fn holds(
         &self,
         connection: &mut Connection,
-        seeds: &[(Disk, Holding)],
+        (seeds, need): (&[(Disk, Holding)], Need),
         outline_of: impl Fn(&Disk) -> decant_api::disks::Outline,
     ) -> Result<Vec<Holds>, Setback> {
         let mut holds = |(disk, holding): &(Disk, Holding)| {
@@ -384,7 +407,7 @@ impl Shared {
                     Holds::Base(outline_of(disk).iter().map(|&[from, to]| from..to).collect())
                 }
                 Holding::Older(version) => {
-                    recordings::holds((connection, &self.domain), disk, version)?
+                    recordings::holds_for((connection, &self.domain), disk, version, need)?
                 }
             })
         };

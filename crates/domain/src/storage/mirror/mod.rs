@@ -14,6 +14,7 @@ pub(crate) mod jobs;
 mod machine;
 #[cfg(test)]
 mod model;
+mod other_writers;
 mod seeded;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 use self::jobs::{Jobs, MONITOR_TIMEOUT, Manner, Starter, Version, explain};
 use self::machine::{Command, MAX_GAP, Machine};
+use self::other_writers::OtherWriters;
 use self::seeded::{Outcome, Seeder};
 use crate::copy::DomainCopy;
 use crate::storage::images::bitmaps::{self, Bitmap};
@@ -97,6 +99,8 @@ pub(crate) struct Mirror {
     state: Mutex<State>,
     /// The images whose bitmaps go along, each after its copy's node.
     images: Mutex<Vec<(String, File)>>,
+    /// `None` on a host that cannot watch for them.
+    other_writers: Mutex<Option<OtherWriters>>,
 }
 
 enum State {
@@ -119,7 +123,8 @@ struct Running {
 impl Mirror {
     pub fn new(mut disks: Vec<Disk>, outlines: BTreeMap<String, Outline>) -> Self {
         disks.sort_by_key(|disk| disk.target.clone());
-        Self { disks, outlines, state: State::Unstarted.into(), images: Mutex::default() }
+        let (images, other_writers) = Default::default();
+        Self { disks, outlines, state: State::Unstarted.into(), images, other_writers }
     }
 
     /// `rate` is what the link gives the move, in bytes a second, if that is known.
@@ -153,6 +158,11 @@ impl Mirror {
             }
         }
         *self.images.lock() = images;
+        // Before a seed's own watch is asked, so that no write falls between the two.
+        *self.other_writers.lock() = OtherWriters::watch(&mut monitor, qemu, &self.disks)
+            .inspect_err(|error| tracing::warn!(%error, "only QEMU's writes to its disks are seen"))
+            .ok();
+        self.check_other_writers(copy)?;
         let mut starter = Starter {
             monitor,
             domain: copy.domain.clone(),
@@ -233,7 +243,13 @@ impl Mirror {
         })
     }
 
+    fn check_other_writers(&self, copy: &DomainCopy) -> Result<(), Error> {
+        let checked = self.other_writers.lock().iter_mut().try_for_each(OtherWriters::check);
+        checked.map_err(|error| copy.blame(ACTION, error))
+    }
+
     pub fn poll(&self, copy: &DomainCopy, limits: MirrorLimits) -> Result<MirrorFigures, Error> {
+        self.check_other_writers(copy)?;
         let mut state = self.state.lock();
         if let State::Seeding(seeding) = &mut *state {
             let (seeder, libvirtd, version) = &mut **seeding;
@@ -268,13 +284,16 @@ impl Mirror {
             }
             std::thread::sleep((began.elapsed() / 8).clamp(COMPLETION_POLL.0, COMPLETION_POLL.1));
         }
+        let checked = self.other_writers.lock().iter().try_for_each(OtherWriters::check_last);
+        checked.map_err(|error| copy.blame(ACTION, error))?;
         let cleared = Jobs(&mut running.monitor, &copy.domain).clear(count);
         cleared.map(|()| *state = State::Cleared).map_err(|it| copy.blame(ACTION, it))
     }
 
-    /// Call it once the move has ended. An old disk that is open is no seed, and keeps its space if it is removed.
+    /// Call it once the move has ended. An old disk that is open keeps its space if it is removed.
     pub fn close_images(&self) {
         self.images.lock().clear();
+        self.other_writers.lock().take();
     }
 
     /// The copied disks' bitmaps, each after its copy's node. Call it once QEMU has given up its disks.

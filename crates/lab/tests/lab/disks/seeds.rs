@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use decant_api::{Migration, Phase};
+use decant_api::{Migration, MigrationId, Phase};
 use decant_hold::Point;
 use decant_lab::history::Harm;
 use decant_lab::libvirt::Rig;
@@ -143,6 +143,12 @@ impl Site {
         fault(&moving)?;
         ensure!(rig.await_end(id)?.phase != Phase::Completed);
         rig.testbed.holds()?.release("web", Point::BeforePause)?;
+        self.hosts.expect_on("web", "a")
+    }
+
+    fn expect_other_writer(&self, id: MigrationId) -> Result<()> {
+        let ended = format!("{:?}", self.hosts.0.await_end(id)?);
+        ensure!(ended.contains("has had one of them open for writing"), "{ended}");
         self.hosts.expect_on("web", "a")
     }
 
@@ -415,9 +421,29 @@ fn after_another_process_has_written_to_a_disk_its_seed_is_compared() {
 }
 
 #[test]
-fn a_seed_is_compared_if_another_process_has_written_to_its_disk_and_still_has_that_open() {
-    let stays = upload("sleep infinity >/dev/null 2>&1 &");
-    sound(|setting| is_compared_after(Kind::Raw, &stays, setting));
+fn a_disk_is_not_copied_while_another_process_has_it_open_for_writing() {
+    sound(|setting| {
+        let site = Site::start(Kind::Raw, setting, "")?;
+        site.prepare()?;
+        site.run("a", &upload("sleep infinity >/dev/null 2>&1 & echo $! >/run/writer"))?;
+        site.expect_other_writer(site.hosts.send("web", "b", None)?)?;
+        site.run("a", "kill $(cat /run/writer); while grep -qs sleep /proc/$(cat /run/writer)/cmdline; do :; done")?;
+        site.migrate("b").map(drop)
+    });
+}
+
+#[test]
+fn a_move_fails_if_another_process_writes_to_its_disk_just_before_the_pause() {
+    sound(|setting| {
+        let site = Site::start(Kind::Raw, setting, "")?;
+        let holds = site.hosts.0.testbed.holds()?;
+        holds.hold("web", Point::BeforePause)?;
+        let id = site.hosts.send("web", "b", None)?;
+        holds.await_held("web", Point::BeforePause, PATIENCE)?;
+        site.run("a", &upload("true"))?;
+        holds.release("web", Point::BeforePause)?;
+        site.expect_other_writer(id).and_then(|()| site.migrate("b")).map(drop)
+    });
 }
 
 #[test]
@@ -487,7 +513,7 @@ fn is_refused_late(setting: Setting<'_>) -> Result<()> {
     site.expect_files("b", &[PARTIAL])?;
     site.hosts.expect_on("web", "a")?;
     site.write("a", 1, 0)?;
-    ensure!(site.migrate("b")? <= LITTLE && site.comparisons("a")? == 0);
+    ensure!(site.migrate("b")? <= LITTLE && site.comparisons("a")? == 1);
     Ok(())
 }
 
@@ -514,7 +540,7 @@ fn is_copied_ahead(kind: Kind, setting: Setting<'_>) -> Result<()> {
     site.write("a", 1, 0)?;
     let sent = site.migrate("b")?;
     // The one comparison is that with which the first copy has ended.
-    ensure!(sent <= LITTLE && site.comparisons("a")? == 0, "it sent {sent} bytes");
+    ensure!(sent <= LITTLE && site.comparisons("a")? == 1, "it sent {sent} bytes");
     site.expect_files("b", &[""])
 }
 
@@ -632,6 +658,23 @@ fn a_pull_backup_works_in_a_pass_that_has_read_through_qemu() {
             .context("the server has run until the end of the pass")?;
         site.back_up()?;
         site.run("a", "virsh domjobabort web").and_then(|_| site.migrate("b")).map(drop)
+    });
+}
+
+#[test]
+fn a_copy_ahead_is_not_fresh_without_one_of_its_seeds() {
+    sound(|setting| {
+        let site = Site::start(Kind::Raw, setting, "")?;
+        let attach = format!("virsh attach-disk web {LOCAL}/web2 vdb --config");
+        site.run(
+            "a",
+            &format!("head -c 8M /dev/urandom >web2; virsh destroy web; {attach}; virsh start web"),
+        )?;
+        site.hosts.expect_on("web", "a")?;
+        site.decant("host drain a --prepare")?;
+        site.expect_files("b", &[PARTIAL, "2.decant-partial-"])?;
+        site.run("b", "rm web2.decant-partial-*")?;
+        site.expect_files("b", &[PARTIAL, "2.decant-partial-"])
     });
 }
 
