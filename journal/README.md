@@ -41,6 +41,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [One guest against its neighbours](neighbours.md): what a VMM can hold, shared images, and cgroups.
 - [Copying ahead](copying-ahead.md): how a rollout is planned hours before, and follows that plan when hosts fail; and what `host clean` takes for proof.
 - [Huge pages by size and node](huge-pages-by-node.md).
+- [Trusting a disk for its contents](trusting-contents.md): the three reasons for which a block is not sent, and why no old disk is overwritten.
 - [Keeping seeds](keeping-seeds.md): after a failure, on the way back and ahead; what may be overwritten, and when a bitmap is trusted.
 - [Hashing a base once](hashing-bases.md): on both hosts at a time, and kept under the change time.
 - [A move must not harm the guest's disks](guests-disks.md): slowing only vCPUs, and waiting only for reads.
@@ -668,3 +669,14 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-CL1](bug-stopped-guest-polls-as-moved.md). A guest that stopped in a move's set-up polled as moved.
 - [R7-CL2](bug-rollback-deletes-newest-disk.md). Nova's rollback deleted the newest disk of a guest that was lost in postcopy.
 - [R7-CL11](bug-controller-fails-call-of-moved-guest.md). A call failed while its guest ran on the destination.
+- [SD2](bug-base-shows-through-a-seed.md). After a copy ahead, a guest read its base where it had written zeros.
+- [SD3](bug-base-shows-through-at-a-restart.md). After a plain move and a restart, a guest read its base where it had written zeros.
+- [SD4, SD5](bug-snapshot-in-a-copy-ahead.md). A snapshot and its commit during a copy ahead lost writes, or a whole overlay.
+- [SD6](bug-base-rewritten-in-a-pass.md). A base that was copied again during a pass corrupted the seed.
+- [SD7](bug-upload-is-undone.md). An upload into a running guest's volume was undone by its move.
+- [SD8](bug-copy-ahead-takes-an-old-disk.md). A copy ahead took a guest's old disk, and a cancel deleted it.
+- [SD9](bug-uncounted-device-trusted.md). A device that someone had written to was trusted as a seed.
+- [SD11](bug-clean-trips-over-itself.md). `host clean` removed one old disk of three, and gave a false cause for the rest.
+- [SD12](bug-copy-ahead-bars-a-commit.md). A copy ahead barred a tenant's commit into a shared base.
+- [SS2's rest](bug-mapped-write-behind-a-touch.md). A base that was written through a mapping, and then touched, passed for unchanged.
+- [TC4](bug-fresh-without-one-of-its-seeds.md). A copy ahead stayed `fresh` after one of its disks had gone.

@@ -1,5 +1,7 @@
 # Keeping seeds
 
+The way back, the seeds on devices and the trust in a bitmap alone have since gone: see [trusting contents](trusting-contents.md).
+
 **Problem.** Nothing of a local disk was ever reused. After a cancel at 90% the whole disk went again, and so it did on the way back, where a logical volume first had to be zeroed by hand. And all of it had to go within the maintenance window.
 
 **Choice.** One kind of thing, a *seed*, for all three cases, and two questions that are answered apart (`storage/kept/rules.rs`): may it be overwritten, and what does it lack? The second always has a safe answer, digests, so every doubt about a bitmap costs only time. The first has none, so every doubt leaves the file alone.

@@ -53,7 +53,7 @@ Not tried: a hook's volume, replaced Ceph monitors, vhost-user devices, a TPM un
 | The lease checks, `failed-tpm.py`, `guest.c`, `state-copies.py`, `ops/stopped-in-postcopy.sh` | As strict. Only a set-up changed, or where a lock is read. |
 | `w2-discard.sh`, `qemu_log.rs`, `blocks.rs`, `rules-go-to-etcd.sh` | Stricter. |
 | `planted.py` | As strict. Its three new stories each caught their bug at the first try. |
-| `writer.py` | Stricter on lost data: any restart makes the old disks precious. It no longer demands that a restarted guest can return to its old volume, which [is no longer promised](../docs/seeds.md#the-way-back). |
+| `writer.py` | Stricter on lost data: any restart makes the old disks precious. It no longer demands that a restarted guest can return to its old volume, which is no longer promised. |
 | `disks/seeds.rs`, `disks/fleet.rs` | Stricter on lost data, and likewise narrower on reuse. The tests that keep an old disk now use qcow2, so only the soak has raw ones. The real `host clean` is now repeated until it gives its cause, and a removal still fails the test. |
 | `big_vms.rs` | It demands a move where it demanded a refusal. But a request at the pause is now likely and not certain, and nothing tests that removing the mark gives a domain back to the engine. A planted bug also counts as caught if data "came back changed". |
 | `ordinary-hosts.sh` | Looser in time: the guest has 60 s to tick after the drain, not 1.5 s. |
