@@ -680,3 +680,12 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SD12](bug-copy-ahead-bars-a-commit.md). A copy ahead barred a tenant's commit into a shared base.
 - [SS2's rest](bug-mapped-write-behind-a-touch.md). A base that was written through a mapping, and then touched, passed for unchanged.
 - [TC4](bug-fresh-without-one-of-its-seeds.md). A copy ahead stayed `fresh` after one of its disks had gone.
+- [A destination with an old disk said that the guest never ran, and its source put stale disks back](bug-old-disk-denies-a-run.md).
+- [A drain moved a stale second copy over the real one](bug-stale-twin-replaces-the-real-copy.md).
+- [A guest waited for ever for a dead source that the store did not list](bug-source-that-the-store-lacks.md).
+- [An import opened each host before it cordoned or labelled it](bug-import-opens-a-host.md).
+- [`vm resolve` was obeyed before `host confirm`, and the domain ran twice](bug-resolved-before-the-confirm.md).
+- [After one full disk, no certificate could be revoked](bug-torn-record-bars-revocations.md).
+- [Guests that crashed while no controller led were never counted](bug-crashes-with-no-leader.md).
+- [An imported pin had no effect on a domain that had been renamed](bug-imported-pin-of-a-renamed-domain.md).
+- [`vm destroy` succeeded while a host that the store lacked ran the guest](bug-destroyed-before-the-confirm.md).

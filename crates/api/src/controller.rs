@@ -276,12 +276,18 @@ pub struct AddHost {
     /// The host's IP address on a migration network. Left out, it is kept; empty, it is removed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migration_address: Option<String>,
+    /// All of the host's labels, which it has before any VM can be sent to it. Left out, they are kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub labels: Option<std::collections::BTreeMap<String, String>>,
+    /// Cordons the host as it is added. `false` lifts no cordon.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cordon: bool,
 }
 
 impl AddHost {
     /// Keeps all else that is known of the host.
     pub fn at(address: SocketAddr) -> Self {
-        Self { address, rack: None, migration_address: None }
+        Self { address, rack: None, migration_address: None, labels: None, cordon: false }
     }
 }
 

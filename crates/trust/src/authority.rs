@@ -21,6 +21,7 @@ const CA_KEY: &str = "ca-key.pem";
 /// must find that too.
 const ISSUED: &str = "issued.pem";
 const PEM_START: &str = "-----BEGIN CERTIFICATE-----";
+const PEM_END: &str = "-----END CERTIFICATE-----";
 const AUTHORITY_LIFE: Duration = Duration::days(3650);
 const CERTIFICATE_LIFE: Duration = Duration::days(730);
 /// A certificate is valid from this long ago, for hosts whose clocks are behind.
@@ -101,7 +102,9 @@ impl Authority {
         let issued = OpenOptions::new().append(true).create(true).open(&path);
         // The file may have lost its last newline, and a reader skips an empty line.
         issued
-            .and_then(|mut file| file.write_all(format!("\n{pem}").as_bytes()))
+            .and_then(|mut file| {
+                file.write_all(format!("\n{pem}").as_bytes()).and_then(|()| file.sync_data())
+            })
             .map_err(|cause| Error::Write { path, cause })?;
         Ok(principal)
     }
@@ -138,9 +141,21 @@ impl Authority {
         if holders.is_empty() {
             return Ok(Vec::new());
         }
-        let mut issued = credentials::certificates(&self.dir.join(ISSUED))?;
+        let mut issued = self.issued()?;
         issued.retain(|it| Principal::of(it).is_ok_and(|holder| holders.contains(&holder)));
         Ok(issued.iter().filter_map(serial).collect())
+    }
+
+    /// A block with no end is from an append that failed, as on a full disk. Its command failed with it.
+    fn issued(&self) -> Result<Vec<CertificateDer<'static>>, Error> {
+        let path = self.dir.join(ISSUED);
+        let parse = |block| {
+            CertificateDer::from_pem_slice(format!("{PEM_START}{block}{PEM_END}").as_bytes())
+                .map_err(|cause| Error::unusable(&path, cause))
+        };
+        let text = read(&path)?;
+        let whole = text.split(PEM_START).filter_map(|block| Some(block.split_once(PEM_END)?.0));
+        whole.map(parse).collect()
     }
 
     /// The revocation list, if a certificate has been revoked.

@@ -97,3 +97,16 @@ fn files_that_have_lost_their_last_newline_keep_every_certificate() {
     assert!(is_renewed(&other) && !is_renewed(&dir));
     assert_eq!(authority.revoke(&[host("a"), host("b")], &[]).unwrap().count(), 2);
 }
+
+#[test]
+fn a_record_that_a_full_disk_has_cut_short_bars_no_revocation() {
+    let (root, authority, _) = site();
+    let path = root.path().join("issued.pem");
+    let whole = fs::read_to_string(&path).unwrap();
+    for kept in [9, 100, whole.len() - 9] {
+        fs::write(&path, format!("{whole}{}", &whole[..kept])).unwrap();
+        authority.issue(&host("b"), root.path().join(kept.to_string())).unwrap();
+        _ = fs::remove_file(root.path().join("crl.pem"));
+        assert_eq!(authority.revoke(&[host("a"), host("b")], &[]).unwrap().count(), 2);
+    }
+}

@@ -117,7 +117,7 @@ impl Command {
         let host = match self {
             Self::Add { name, address, rack, migration_address } => {
                 let host = controller
-                    .add_host(&name, &AddHost { address, rack, migration_address })
+                    .add_host(&name, &AddHost { rack, migration_address, ..AddHost::at(address) })
                     .await?;
                 if !host.reachable {
                     let reason = show::unreachable_reason(&host);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use decant_api::controller::{AddHost, Host};
 use decant_api::rollout::State;
-use decant_api::rules::{LabelHost, Labels, VmRules};
+use decant_api::rules::{Labels, VmRules};
 use decant_fleet::state::{Fleet, HostIntent, Intent};
 use decant_fleet::store::Store;
 use rand::{SeedableRng, rngs::StdRng};
@@ -117,8 +117,8 @@ impl Export {
             if fleet.host(name).is_ok() {
                 return Err(format!("host `{name}` is there twice"));
             }
-            (fleet.add_host(name, host.addition()))
-                .and_then(|()| fleet.label_host(name, host.labelling()))
+            fleet
+                .add_host(name, host.addition())
                 .map_err(|error| format!("host `{name}`: {error}"))?;
         }
         match fleet.vm_rules().len() == this.rules.iter().filter(|rules| !rules.is_empty()).count()
@@ -165,10 +165,6 @@ impl Export {
         }
         for host in &self.hosts {
             controller.add_host(&host.name, &host.addition()).await?;
-            if host.cordoned {
-                controller.cordon(&host.name).await?;
-            }
-            controller.label_host(&host.name, &host.labelling()).await?;
         }
         let counts = format!("hosts: {}; VMs with rules: {}", self.hosts.len(), self.rules.len());
         output.done(format!("imported {counts}. If no host is missing, say `decant host confirm`"));
@@ -177,14 +173,16 @@ impl Export {
 }
 
 impl ExportedHost {
+    /// All of the host in one call, since a drain may use it as soon as it is added. An empty value removes the store's.
     fn addition(&self) -> AddHost {
         let migration_address = self.migration_address.map(|address| address.to_string());
-        AddHost { address: self.address, rack: self.rack.clone(), migration_address }
-    }
-
-    fn labelling(&self) -> LabelHost {
-        let labels = self.labels.clone().into_iter();
-        LabelHost { labels: labels.map(|(key, value)| (key, Some(value))).collect() }
+        AddHost {
+            address: self.address,
+            rack: Some(self.rack.clone().unwrap_or_default()),
+            migration_address: Some(migration_address.unwrap_or_default()),
+            labels: Some(self.labels.clone()),
+            cordon: self.cordoned,
+        }
     }
 
     /// Cordons do not count: a controller with a new store cordons empty hosts by itself.

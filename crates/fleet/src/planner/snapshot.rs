@@ -117,6 +117,8 @@ pub struct Host<'a> {
     pub awaits_install: bool,
     /// A move from the host may just have completed, and its copy there be about to end.
     pub is_clearing: bool,
+    /// The names of the domains of which the host takes no copy, since its own has run beside another.
+    pub forked_domains: &'a std::collections::BTreeSet<String>,
     /// The host's rack.
     pub rack: Option<&'a str>,
     /// The host's labels.

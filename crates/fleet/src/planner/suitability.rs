@@ -27,6 +27,11 @@ pub(super) enum Unsuitable<'a> {
         "is a canary, and gets only a few VMs until a rollout has proven its patch under guests"
     )]
     Canary,
+    #[error(
+        "keeps a copy of it that has run beside another, and may have its newest data (if that copy is \
+         the wrong one, undefine it there and remove its disks)"
+    )]
+    Forked,
     #[error("has `{0}` pinned to processor {1} already")]
     PinnedProcessor(&'a str, &'a str),
     #[error(
@@ -145,6 +150,9 @@ impl<'a> CapacityTable<'a> {
             }
             Some(_) => return Err(Unsuitable::HasCopy),
             None => {}
+        }
+        if host.forked_domains.contains(&vm.name) {
+            return Err(Unsuitable::Forked);
         }
         self.check_class(subject, host, strictness)?;
         let is_checked_apart =

@@ -60,10 +60,12 @@ impl HostCapacity {
             ..Report::default()
         };
         let (reports, labels) = (Vec::from_iter(self.machines.iter().map(report)), BTreeMap::new());
+        let no_names = Default::default();
         let vm = |(spec, mobility): &(VmSpec, Mobility)| Vm::new(spec, *mobility, None);
         let hosts = self.machines.iter().zip(&reports).map(|(machine, report)| Host {
             hindrance: None,
             is_clearing: false,
+            forked_domains: &no_names,
             awaits_install: false,
             nova: None,
             name: &machine.name,

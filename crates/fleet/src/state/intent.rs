@@ -127,6 +127,9 @@ pub struct Outcome {
     /// The VM was lost with its source, and never ran on the destination. So the source's files are its newest.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_lost_on_source: bool,
+    /// A host has said that the guest ran on the destination. Releases up to 0.4.0 did not store this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_resumed: bool,
     /// The domain runs on the destination with no definition there.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_definition: bool,
@@ -277,6 +280,7 @@ impl MoveOrder {
             is_hearsay: false,
             is_untold: true,
             is_lost_on_source: false,
+            has_resumed: self.resumed_us.is_some(),
             lacks_definition: false,
             is_registered: false,
             age: self.age,
@@ -365,6 +369,11 @@ impl Outcome {
             None => (!self.lacks_definition).then_some(true),
             Some(it) => (it == VmOutcome::Stayed || self.is_lost_on_source).then_some(false),
         }
+    }
+
+    /// Whether the guest is known to have run on the destination.
+    pub(super) fn has_run_there(&self) -> bool {
+        self.has_resumed || self.failure.is_none()
     }
 
     pub(super) fn vm_outcome(&self) -> Option<VmOutcome> {
@@ -480,6 +489,9 @@ pub struct HostIntent {
     /// This outlives the rollout.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_untried_canary: bool,
+    /// The names of the domains that have run here beside another copy, and that the host still has.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub forked_domains: BTreeSet<String>,
     /// The host's drain may shut down the domains that cannot move.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_shut_down: bool,
@@ -545,6 +557,7 @@ impl HostIntent {
             reboot_order: None,
             ordered_trial: None,
             is_untried_canary: false,
+            forked_domains: BTreeSet::new(),
             may_shut_down: false,
             to_restart: BTreeMap::new(),
             has_outdated_restarts: false,

@@ -88,6 +88,7 @@ pub struct Fleet {
     trait_sets: TraitSets,
     /// By `NAME/UUID`.
     rivals: BTreeMap<String, Rivals>,
+    absences: vms::forks::Absences,
     rollout: Option<RolloutIntent>,
     archive: Archive,
     trials: Trials,
@@ -156,6 +157,7 @@ impl Fleet {
             rules: intent.rules.into(),
             trait_sets: TraitSets::default(),
             rivals: BTreeMap::new(),
+            absences: Default::default(),
             rollout: intent.rollout,
             archive: Archive::new(intent.past_rollouts, intent.past_turns),
             trials: Trials::default(),
@@ -265,6 +267,7 @@ impl Fleet {
         });
         let is_same_boot = self.hosts[&name].last_boot_id() == Some(&report.boot_id);
         self.check_still_up(&report);
+        self.recall_guests(&report);
         self.end_silence(&name);
         if is_same_boot {
             self.note_vanished(&name, &vms_gone);
@@ -362,6 +365,7 @@ impl Fleet {
         }
         self.watch_nova(now_ms);
         self.note_rivals();
+        self.note_forks();
         self.register_losses();
         self.forget_vanished();
         self.learn_rates(now_ms);

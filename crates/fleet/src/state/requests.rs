@@ -163,9 +163,10 @@ impl Fleet {
     pub fn add_host(
         &mut self,
         name: &str,
-        AddHost { address, rack, migration_address }: AddHost,
+        AddHost { address, rack, migration_address, labels, cordon }: AddHost,
     ) -> Result<(), Error> {
         Principal::Host(name.into()).check().map_err(|error| Error::Invalid(error.to_string()))?;
+        labels.iter().try_for_each(super::vms::rules::check_labels)?;
         let rack = rack.or_else(|| self.hosts.get(name)?.intent.rack.clone());
         let rack = rack.filter(|rack| !rack.is_empty());
         let migration_address = match migration_address.as_deref() {
@@ -173,19 +174,29 @@ impl Fleet {
             Some("") => None,
             Some(text) => Some(parse_unicast(text)?),
         };
+        let restrict = |intent: &mut HostIntent| {
+            if let Some(labels) = labels {
+                intent.labels = labels;
+            }
+            if cordon {
+                intent.set_cordon(true);
+            }
+        };
         if self.hosts.contains_key(name) {
             self.amend(name, |it| {
+                restrict(it);
                 (it.address, it.migration_address) = (address, migration_address);
                 (it.rack, it.capacity_mib, it.has_compute_service) = (rack, None, None);
             });
         } else {
             let outdated = !self.witnesses.is_empty();
-            let intent = HostIntent {
+            let mut intent = HostIntent {
                 outdated,
                 has_outdated_vms: outdated,
                 migration_address,
                 ..HostIntent::new(address, rack)
             };
+            restrict(&mut intent);
             let last_change = self.changes.record(Change::Host(name.into(), Some(intent.clone())));
             let (index, _) = self.hosts.insert_sorted(name.into(), HostRecord::new(intent));
             self.hosts[index].last_change = last_change;
@@ -344,6 +355,9 @@ impl Fleet {
             return Err(Error::Moving(target.name().into()));
         } else if self.holders(&target).is_empty() {
             self.check_absent(target.name())?;
+        } else if self.copies_in(&target).any(|copy| !copy.can_leave()) {
+            // The other end of a move may be a host that the store has forgotten.
+            self.check_hosts_confirmed()?;
         }
         let live =
             self.copies_in(&target).filter(|it| is_alive(it) && it.state != VmState::Incoming);
@@ -492,7 +506,7 @@ impl Fleet {
     }
 
     /// Fails if a host may hold a copy of a VM that no report shows.
-    fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
+    pub(super) fn check_not_hidden(&self, vm: &str) -> Result<(), Error> {
         let hosts = self.hidden_holders(vm);
         if hosts.is_empty() { Ok(()) } else { Err(Error::Silent { hosts, vm: vm.into() }) }
     }

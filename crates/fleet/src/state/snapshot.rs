@@ -57,6 +57,7 @@ impl Fleet {
             trust: self.trust(host),
             hindrance: host.hindrance(&self.backoff, now_ms),
             awaits_install: installs_first && patch == Patch::Due && self.lacks_install(host),
+            forked_domains: &host.intent.forked_domains,
             is_clearing: host.completed_ms.is_some_and(|it| now_ms < it + CLEAR_TIMEOUT_MS),
             rack: host.intent.rack.as_deref(),
             labels: &host.intent.labels,

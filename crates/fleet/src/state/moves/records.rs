@@ -415,6 +415,7 @@ impl MoveRecords {
             hosts: record.hosts(),
             is_lost_on_source: failure.as_ref().is_some_and(|it| it.vm_outcome == VmOutcome::Lost)
                 && record.has_left_its_source() == Some(false),
+            has_resumed: record.has_resumed(),
             failure,
             downtime_us: record.downtime_us(),
             is_downtime_bound: record.is_downtime_bound(),

@@ -94,22 +94,30 @@ impl Fleet {
 
     /// Whether a move took its VM from `host`, or else left that host its home. `None` in any doubt.
     fn has_left(&self, host: &str, id: MigrationId) -> Option<bool> {
-        let word_of = |destination: &String| {
-            self.hosts.get(destination)?.report.as_ref()?.never_ran.contains(&id).then_some(false)
+        // A destination that has come back with an old disk may deny a run that it had reported.
+        let word_of = |destination: &String, has_run: bool| {
+            let never_ran = &self.hosts.get(destination)?.report.as_ref()?.never_ran;
+            (never_ran.contains(&id) && !has_run).then_some(false)
         };
         let (has_left, attempt) = match self.moves.get(id) {
             Some(record) if record.attempt.destination == host => return self.has_returned(record),
             Some(record) => {
                 let attempt = Some(&record.attempt).filter(|it| it.source == host)?;
+                let has_run = record.has_resumed()
+                    || record.trusted_outcome().is_some_and(Outcome::has_run_there);
                 (
-                    record.has_left_its_source().or_else(|| word_of(&attempt.destination))?,
+                    record
+                        .has_left_its_source()
+                        .or_else(|| word_of(&attempt.destination, has_run))?,
                     Some((&attempt.vm, attempt.epoch)),
                 )
             }
             None => {
                 let outcome = self.moves.inherited().get(&id).filter(|it| it.hosts[0] == host)?;
                 (
-                    outcome.has_left_its_source().or_else(|| word_of(&outcome.hosts[1]))?,
+                    outcome
+                        .has_left_its_source()
+                        .or_else(|| word_of(&outcome.hosts[1], outcome.has_run_there()))?,
                     outcome.summary.as_ref().map(|it| (&it.vm, it.epoch)),
                 )
             }

@@ -44,9 +44,13 @@ impl Fleet {
                 return Err(Error::Ambiguous { vm: words.into(), hosts });
             }
         };
+        self.check_hosts_confirmed()?;
         // A silent source may have a held copy, which the operator has yet to see to.
         if self.hosts.contains_key(source) && !self.is_reachable(source) {
             return Err(Error::Silent { hosts: vec![source.clone()], vm: vm.clone() });
+        }
+        if !resume {
+            self.check_not_hidden(vm)?;
         }
         let is_rival = |copy: &&Vm| copy.host != *host && copy.state != VmState::Failed;
         match self.copies_of(vm).find(is_rival).filter(|_| !resume) {

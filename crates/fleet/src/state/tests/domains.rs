@@ -595,3 +595,76 @@ fn a_doubt_gets_only_a_sure_verdict() {
         assert_eq!(alone, (on_a != Some(Running)).then_some(on_a.is_none()), "{on_a:?}");
     }
 }
+
+#[test]
+fn a_destinations_word_that_the_guest_never_ran_does_not_count_against_its_earlier_report() {
+    for (has_resumed, is_taken_over) in [(false, false), (true, false), (true, true)] {
+        let engine = Some(MigrationEngine::Decant);
+        let mut script = with_a_domain(engine);
+        let attempt = script.fleet.migrate_vm("web", MigrateVm::default()).unwrap().attempt;
+        let mut view = super::script::failed(&attempt, VmOutcome::Lost).unwrap();
+        let resumed = decant_api::Mark { milestone: decant_api::Milestone::Resumed, at_us: 1 };
+        view.timeline.extend(has_resumed.then_some(resumed));
+        let arriving = decant_api::Migration {
+            phase: decant_api::Phase::PostcopyActive,
+            failure: None,
+            ..view.clone()
+        };
+        script.fleet.handle_report(script.report("b", None, Some(arriving)));
+        script.fleet.handle_report(script.report("a", None, Some(view)));
+        script.step();
+        if is_taken_over {
+            script = script.with_a_new_controller();
+        }
+        let (boot_id, ids) = (String::from("second"), vec![attempt.id]);
+        let (a, b) = (script.report("a", None, None), script.report("b", None, None));
+        script.fleet.handle_report(Report {
+            boot_id: boot_id.clone(),
+            never_ran: ids.clone(),
+            ..b
+        });
+        script.fleet.handle_report(Report { boot_id, untidy: ids, ..a });
+        let is_told =
+            |order: &Order| matches!(order, Order::Repair { repair: Repair::Tidy(..), .. });
+        assert_eq!(
+            script.step().iter().any(is_told),
+            !has_resumed,
+            "{has_resumed} {is_taken_over}"
+        );
+    }
+}
+
+#[test]
+fn a_domain_that_has_run_twice_is_not_moved_over_its_other_copy() {
+    let defines = |script: &mut Script, shut_off: &[&str]| {
+        let shut_off = shut_off.iter().map(|&name| name.into()).collect();
+        let definitions = Some(decant_api::agent::Definitions { shut_off, ..Default::default() });
+        let (traits, vmms) = (Some(Default::default()), vec!["libvirt".into()]);
+        let mut report = Report { definitions, traits, vmms, ..script.report("b", None, None) };
+        report.watermark.clock_us = script.fleet.hosts["b"].clock_us() + 1;
+        script.fleet.handle_report(report);
+        script.step();
+    };
+    let to_b = || MigrateVm { destination: Some("b".into()), ..MigrateVm::default() };
+    let mut script = two_webs(["1", "1"]);
+    script.step();
+    ["a", "b"].into_iter().for_each(|host| scans(&mut script, host));
+    // b's copy stops, and its definition is listed only in the next scan.
+    defines(&mut script, &[]);
+    defines(&mut script, &["web"]);
+    let mut script = script.with_a_new_controller();
+    lists(&mut script, "c", Vec::new());
+    lists(
+        &mut script,
+        "a",
+        vec![domain("a", "1", Some(MigrationEngine::Decant), VmState::Running)],
+    );
+    defines(&mut script, &["web"]);
+    scans(&mut script, "b");
+    let refusal = script.fleet.migrate_vm("web", to_b()).unwrap_err().to_string();
+    assert!(refusal.contains("has run beside another"), "{refusal}");
+
+    defines(&mut script, &[]);
+    scans(&mut script, "b");
+    script.fleet.migrate_vm("web", to_b()).unwrap();
+}

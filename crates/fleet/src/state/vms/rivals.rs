@@ -60,6 +60,12 @@ impl Fleet {
         self.rivals = rivals.collect();
     }
 
+    /// How many of a domain's rival copies run, this one among them.
+    pub(super) fn count_running_rivals(&self, vm: &Vm) -> usize {
+        let copies = self.rivals.get(&key(vm)).into_iter().flat_map(|rivals| &rivals.copies);
+        copies.filter(|(.., state)| *state == VmState::Running).count()
+    }
+
     pub(in crate::state) fn certainty_of_rivals(&self, vm: &Vm) -> Certainty {
         if vm.spec.vmm != LIBVIRT {
             return Certainty::Sure;

@@ -7,6 +7,9 @@ use decant_api::rules::{LabelHost, Labels, SetVmRules, VmRules};
 use decant_api::{Parameters, VmSpec};
 
 use super::names::is_alive;
+use decant_api::Vm;
+
+use crate::state::HostRecord;
 use crate::state::hosts::compute_host::{KEEPS_NO_PARAMETERS, is_novas};
 use crate::state::hosts::validation::{check_names, check_parameters};
 use crate::state::intent::set_or_remove;
@@ -137,9 +140,15 @@ impl Fleet {
             return;
         }
         self.changes.record(Change::Rules(key.clone(), rules.clone().map(Box::new)));
+        // Imported rules may have a name that their domain has since given up.
+        let is_meant = |copy: &&Vm| key_of(&copy.spec) == key;
+        let named = self.copies_of(vm).find(is_meant);
+        let mut copies = self.hosts.values().flat_map(HostRecord::copies);
+        let current = named.or_else(|| copies.find(is_meant));
+        let vm = current.map_or(vm, |copy| &copy.spec.name).to_owned();
         set_or_remove(Arc::make_mut(&mut self.rules), key, rules);
-        for host in Vec::from_iter(self.hosts_of(vm).map(|(name, _)| name.clone())) {
-            self.refresh_occupants(&host, &[vm]);
+        for host in Vec::from_iter(self.hosts_of(&vm).map(|(name, _)| name.clone())) {
+            self.refresh_occupants(&host, &[&vm]);
         }
         self.needs_step = true;
     }
@@ -159,7 +168,7 @@ pub(in crate::state) fn key_of(spec: &VmSpec) -> &str {
     spec.uuid().unwrap_or(&spec.name)
 }
 
-fn check_labels(labels: &Labels) -> Result<(), Error> {
+pub(in crate::state) fn check_labels(labels: &Labels) -> Result<(), Error> {
     if labels.len() > MAX_LABELS {
         return Err(Error::Invalid(format!("there may be {MAX_LABELS} labels at most")));
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use decant_api::agent::Report;
 use decant_api::{Vm, VmState};
 
 use crate::state::{Fleet, HostRecord};
@@ -20,6 +21,30 @@ const STOP_MS: u64 = 5_000;
 pub(in crate::state) struct Casualties(BTreeMap<(String, String), u64>);
 
 impl Fleet {
+    /// Has a new leader look for the guests that the store has on a patched host, which may have died
+    /// while nobody led. Call it before a report is taken in.
+    pub(in crate::state) fn recall_guests(&mut self, report: &Report) {
+        let (name, host) = (&report.host, &self.hosts[&report.host]);
+        if !(self.is_rolling() && host.is_patched() && host.report.is_none()) {
+            return;
+        }
+        let is_live = |vm: &String| {
+            report.vms.iter().any(|copy| copy.spec.name == *vm && copy.state != VmState::Failed)
+        };
+        let is_at_rest = |vm: &String| self.moves.open_at(name).all(|open| open.attempt.vm != *vm);
+        let mut ended = self.residents(name);
+        ended.retain(|vm| !is_live(vm) && is_at_rest(vm));
+        if self.counts_deaths_on(host) {
+            let now_ms = self.now_ms;
+            self.casualties.0.extend(ended.iter().map(|vm| ((name.clone(), vm.clone()), now_ms)));
+        }
+        self.trials.note_guests(name, ended);
+    }
+
+    fn counts_deaths_on(&self, host: &HostRecord) -> bool {
+        !(self.is_on_trial(host) && host.intent.turn.is_canary)
+    }
+
     /// Call it before the report is taken in that has those `changed` copies, and lacks those that are `gone`.
     pub(in crate::state) fn note_ended_guests(
         &mut self,
@@ -35,7 +60,6 @@ impl Fleet {
             copy.has_faulted() && !host.copy(&copy.spec.name).is_some_and(Vm::has_faulted)
         };
         let stopped = changed.iter().filter(has_just_stopped).map(|copy| &copy.spec.name);
-        let counts_deaths = !(self.is_on_trial(host) && host.intent.turn.is_canary);
         let failed = changed.iter().filter(|copy| copy.state == VmState::Failed);
         let was_at_rest = |vm: &&String| {
             let is_running = |copy: &Vm| {
@@ -45,7 +69,7 @@ impl Fleet {
                 && self.moves.open_at(name).all(|it| it.attempt.vm != **vm)
         };
         let ended = failed.map(|copy| &copy.spec.name).chain(gone).filter(was_at_rest);
-        let ended = ended.filter(|_| counts_deaths).chain(stopped);
+        let ended = ended.filter(|_| self.counts_deaths_on(host)).chain(stopped);
         let ended = Vec::from_iter(ended.map(|vm| ((name.to_owned(), vm.clone()), self.now_ms)));
         self.casualties.0.extend(ended);
     }

@@ -175,7 +175,7 @@ impl Fleet {
     }
 
     /// The VMs that the store, or the host's last word, puts on a host.
-    fn residents(&self, name: &str) -> BTreeSet<String> {
+    pub(super) fn residents(&self, name: &str) -> BTreeSet<String> {
         let registered = self
             .registry
             .values()

@@ -79,6 +79,11 @@ impl Trials {
         }
     }
 
+    /// Notes guests that a host had under an earlier leader.
+    pub fn note_guests(&mut self, host: &str, guests: BTreeSet<String>) {
+        self.0.entry(host.into()).or_default().guests.extend(guests);
+    }
+
     /// Notes a move's end, since its guest may die before any step has seen it run.
     pub fn note_end(&mut self, ended: &Migration) {
         if let Some(trial) = self.0.get_mut(&ended.destination).filter(|_| ended.failure.is_none())

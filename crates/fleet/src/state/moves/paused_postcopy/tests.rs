@@ -131,7 +131,8 @@ fn a_report_that_may_be_older_than_the_move_is_no_evidence() {
 }
 
 #[test]
-fn removing_the_source_ends_the_guest_at_once_but_a_source_that_was_never_added_does_not() {
+fn removing_the_source_ends_the_guest_at_once_and_one_that_was_never_added_is_timed_once_no_host_is_missing()
+ {
     let (mut script, attempt) = paused_postcopy();
     script.fleet.handle_unreachable("a", "switched off");
     script.fleet.remove_host("a").unwrap();
@@ -140,7 +141,10 @@ fn removing_the_source_ends_the_guest_at_once_but_a_source_that_was_never_added_
     let (mut script, stranger) =
         (Script::without_the_vm(), Attempt { source: "c".into(), ..attempt });
     script.says("b", Some((VmState::Postcopy, 2)), stalled(&stranger, AN_HOUR_S));
+    script.fleet.handle_old_store("b", 9);
     assert_eq!(verdict(&mut script, |_| {}), None);
+    script.fleet.confirm_hosts();
+    assert_eq!(verdict(&mut script, |_| {}), Some((602, SourceLoss::Silent)));
 }
 
 /// Its commit was lost, so the guest is paused on the source and runs nowhere.
