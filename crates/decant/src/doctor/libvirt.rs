@@ -160,9 +160,7 @@ fn seeds() -> impl Iterator<Item = Outcome> {
                         "{path} is {what} of `{vm}`'s disk, and takes {size} for another {left}"
                     )
                 }
-                None => format!(
-                    "{path} has an old copy of `{vm}`'s disk, which its next move here may overwrite"
-                ),
+                None => format!("{path} is {what} of `{vm}`'s disk, and takes {size}"),
             })
         },
     )

@@ -105,7 +105,6 @@ impl Departure {
 
     /// Enters the move in the domain's ledger. Call it before the destination gets any of the guest.
     pub fn enter(&self, id: MigrationId, asked: Option<Asked>) -> Result<(), Error> {
-        self.parting.enter(id);
         let leaving = Leaving { id: Some(id), asked, ..self.leaving.clone() };
         enter_departure(&self.copy.domain, leaving)
             .map_err(|error| Error::failed("be recorded", error))

@@ -29,8 +29,6 @@ impl Parting {
         Self(images.iter().filter(is_copied).map(|image| image.path.clone()).collect())
     }
 
-    pub fn enter(&self, _: decant_api::MigrationId) {}
-
     /// Call it in the pause, once the copies are whole and QEMU has given up its disks.
     pub fn note_pause(&self, uuid: Uuid) {
         for path in &self.0 {

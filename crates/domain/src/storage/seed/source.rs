@@ -14,7 +14,7 @@ use decant_libvirt::{Connection, Domain, Uuid};
 use decant_sabotage::Sabotage;
 use decant_threads::KeyedLock;
 use decant_vmm::Process;
-use decant_vmm::blocks::{DiskReader, Extent, Manner, Outflow};
+use decant_vmm::blocks::{BLOCK_BYTES, DiskReader, Extent, Manner, Outflow};
 use decant_vmm::storage::open_files;
 use parking_lot::Mutex;
 use serde_json::json;
@@ -170,7 +170,7 @@ impl Seeding {
                 (Step::Map | Step::List(_), _) => {
                     let list = |disk| match step {
                         Step::List(slot) => self.list(disk, &Holds::Recorded(slot.name().into())),
-                        _ => self.list(disk, &holds[disk]),
+                        _ => self.map(disk, &holds[disk]),
                     };
                     listed = disks.clone().map(list).collect::<Result<_, _>>()?;
                     answer = Answer::Listed(listed.iter().map(Listed::bytes).sum());
@@ -242,6 +242,15 @@ impl Seeding {
             let _passing = passing;
             pass()
         })
+    }
+
+    /// What a copy lacks at the start. No bitmap shows that a disk has shrunk within its last block and grown again.
+    fn map(&self, disk: usize, holds: &Holds) -> Result<Listed, SeedError> {
+        let (mut listed, bytes) = (self.list(disk, holds)?, self.tap.nodes[disk].bytes);
+        if matches!(holds, Holds::Recorded(_)) && bytes > 0 {
+            listed.data.push((bytes - 1) / BLOCK_BYTES * BLOCK_BYTES..bytes);
+        }
+        Ok(listed)
     }
 
     /// What a copy lacks, if it `holds` that.
