@@ -8,7 +8,10 @@ from judge import Ledger, Violation
 
 BLOCK, POOL_WORDS, TABLE_WORDS = 4096, 1 << 19, 1 << 14
 UNREADABLE, TORN = 1, 2
-LINE = re.compile(r"([0-9a-f]+) (?:(scanned|idle)|(write|zero|discard|flush) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([a-z]*))")
+REQUEST = re.compile(r"(write|zero|discard|flush) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ([0-9a-f]+) ")
+LINE = re.compile(rf"([0-9a-f]+) (?:(scanned|idle)|((?:{REQUEST.pattern})+)(?P<answer>ok?|f|fa|fai|fail|faile|failed|))")
+# The blocks that the guest only reads.
+STRANGERS_BLOCKS = range(1024, 1056)
 
 
 @cache
@@ -101,8 +104,9 @@ class BlockLedger(Ledger):
             self.lines += 1
             self.scans += match[2] == "scanned"
             self.idles += match[2] == "idle"
-            if match[3]:
-                self.request(match[3], *(int(match[it], 16) for it in (4, 5, 6, 7)), match[8])
+            # A flush does not cover the requests that are in flight beside it.
+            for kind, *numbers in sorted(REQUEST.findall(match[3] or ""), key=lambda request: request[0] != "flush"):
+                self.request(kind, *(int(number, 16) for number in numbers), match["answer"])
         elif not may_be_cut:
             raise Violation(f"two copies of the guest wrote to its console: {line[:80]!r}")
 

@@ -15,6 +15,13 @@ from rig import W, sh, wait
 CONTROLLER = "10.9.0.254:7400"
 DECANT = f"{W}/decant --controller {CONTROLLER} --certs {W}/certs/operators/ann"
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+STORAGE = "/var/cache/decant-lab/trixie+storage/usr"
+LIBRARIES = f"{STORAGE}/lib/x86_64-linux-gnu"
+# How each file system is made, and mounted. The copy that a power cut leaves has the UUID of the image that it replaces.
+FILE_SYSTEMS = {
+    "ext4": ("mkfs.ext4 -q -m 0", "loop,discard"),
+    "XFS": (f"{LIBRARIES}/ld-linux-x86-64.so.2 --library-path {LIBRARIES} {STORAGE}/sbin/mkfs.xfs -q", "loop,discard,nouuid"),
+}
 SWTPM = {
     "swtpm_setup.conf": "create_certs_tool = /usr/bin/swtpm_localca\ncreate_certs_tool_config = /etc/ca.conf\ncreate_certs_tool_options = /etc/ca.options\n",
     "ca.conf": "statedir = /var/ca\nsigningkey = /var/ca/key\nissuercert = /var/ca/cert\ncertserial = /var/ca/serial\n",
@@ -24,13 +31,14 @@ SWTPM = {
 
 
 class Host(rig.Host):
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, file_system: str = "ext4") -> None:
+        make, self.mount_options = FILE_SYSTEMS[file_system]
         self.root = Path(W, name)
         self.has_proxy = False
         # Is given the procedure of each call that decant makes to this host's libvirtd. The call waits until that returns.
         self.on_call: Callable[[int], None] = lambda _: None
-        sh(f"""set -e; mkdir -p {self.root}/disk {self.root}/logs; cd {self.root}; truncate -s 1G image; mkfs.ext4 -q -m 0 image
-            mount -no loop,discard image disk; mkdir disk/etc disk/var; ln -s disk/etc disk/var .
+        sh(f"""set -e; mkdir -p {self.root}/disk {self.root}/logs; cd {self.root}; truncate -s 1G image; {make} image
+            mount -no {self.mount_options} image disk; mkdir disk/etc disk/var; ln -s disk/etc disk/var .
             mkdir -p var/lib/libvirt/images var/log/libvirt/qemu; mkdir -m 777 var/ca""")
         for hook, installed in ("libvirt-hook", "decant"), ("libvirt-chains-hook", "decant-chains"):
             sh(f"install -D packaging/{hook} {self.root}/etc/libvirt/hooks/qemu.d/{installed}")
@@ -97,7 +105,7 @@ class Host(rig.Host):
         disk = os.open(self.root / "disk", os.O_RDONLY)
         fcntl.ioctl(disk, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
         os.close(disk)
-        sh(f"set -e; cd {self.root}; umount -nl disk; cp --sparse=always image next; mv next image; mount -no loop,discard image disk")
+        sh(f"set -e; cd {self.root}; umount -nl disk; cp --sparse=always image next; mv next image; mount -no {self.mount_options} image disk")
 
 
 def spawn(command: str) -> subprocess.Popen[str]:

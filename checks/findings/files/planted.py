@@ -16,7 +16,7 @@ from seeds import Story, play
 # A story is played until the bug shows, on a new domain each time.
 TRIES = 8
 # A flush that is answered out of turn leaves a write open as the copy ends, and a second guard then fails the move.
-HARM = "a move with no fault has failed|blocks of vd. .* are wrong|files are changed or gone|has left .*images|requests to .* have failed"
+HARM = "a move with no fault has failed|blocks of vd. .* are wrong|files are changed or gone|has left .*images|finds .* corrupt|requests to .* have failed"
 
 
 def move(**plan: Any) -> SeededPlan:
@@ -45,6 +45,8 @@ STORIES: dict[str, Story] = {
     "ChangedSeedTrusted": (["raw"], [after("write to the seed", ahead="whole")]),
     "LostBitmapTrusted": (["qcow2"], [after("offline write", ahead="whole")]),
     "ShrunkDiskTrusted": (["raw"], [after("shrink and grow", ahead="whole")]),
+    "OverlapsUnordered": (["raw: cache='none'"], [move(mode="h", mbit=None, has_slow_writes=True)] * 2),
+    "SeedWritesUnderMirror": (["qcow2 with small clusters: discard='unmap'"], [move(mode="h", ahead="whole", linger_s=0.5, ends_in_restart=True)] * 2),
     "LentSeedForgotten": (["raw"], [struck("kill agent", "Prepare", ahead="whole")]),
 }
 

@@ -2,9 +2,11 @@
 
 import json
 import os
+import queue
 import random
 import signal
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,9 +14,9 @@ from dataclasses import dataclass, field
 from domain import IMAGES, digests
 from hosts import DECANT, spawn
 from judge import Violation
-from local_disks import Disk
+from local_disks import LUNS, Disk
 from move import CALLS, SIGHTS, Move, Plan
-from rig import say, sh, wait
+from rig import BIN, SUITE, say, sh, wait
 from tenant import SUSPEND
 from writer import Writer
 
@@ -28,7 +30,27 @@ BY_BITMAP, BY_DIGESTS = "a seed, by its bitmap", "a seed, by digests"
 # What can befall a host at any time, and what only a move can meet.
 MISHAPS = ["kill agent", "kill libvirtd", "power cut", "full disk", "cut", "reset connections", "failing writes"]
 FAULTS = [*MISHAPS, "cancel", "kill QEMU", "stop QEMU"]
-COMMANDS = ["virsh suspend", "virsh domjobabort", "tenant restart", "tenant resize", "tenant backup"]
+COMMANDS = ["virsh suspend", "virsh domjobabort", "tenant restart", "tenant resize", "tenant backup", "another writer"]
+# Release 0.4.0 overwrites the old disks of a guest that comes back.
+REUSES_OLD_DISKS = "0.4.0" in sh(f"{BIN}/decant --version", check=False)
+
+
+def is_command(message: bytes) -> bool:
+    return any(f'"{command}"'.encode() in message for command in QMP)
+
+
+def await_reports() -> None:
+    """The controller may notice a silence only after it has ended. A host that passes for longer than that takes has reported since."""
+    doubted_at = time.time()
+
+    def have_come() -> bool:
+        nonlocal doubted_at
+        if not all(host["reachable"] for host in json.loads(sh(f"{DECANT} host list --json"))):
+            doubted_at = time.time()
+        time.sleep(0.2)
+        return time.time() - doubted_at > REPORT_TIMEOUT_S + 1
+
+    wait(have_come, 60, "the controller to hear from its hosts")
 
 
 @dataclass
@@ -36,16 +58,25 @@ class SeededPlan(Plan):
     # writer.c's mode, and the link's rate.
     mode: str = "w"
     mbit: int | None = 400
-    # "whole", "part" or nothing. Under "part", `before` comes in mid-copy, and the move follows at once.
+    # "whole", "part", "slow", "snapshot" or nothing. Under "part" and "slow", `before` comes in mid-copy, and under "part" the move follows at once.
+    # Under "snapshot", a tenant's snapshot and its commit each come at one of the copy's commands to QEMU.
     ahead: str = ""
     # Events, meddling, and mishaps with their sides.
     before: list[tuple[str, str]] = field(default_factory=list)
     # The guest flushes and stops writing just before its pause, and its new host then loses power.
     ends_in_power_cut: bool = False
+    # With that, the guest stops writing already as the mirror starts, so that the mirror has nothing to flush.
+    rests_early: bool = False
+    ends_in_restart: bool = False
+    # The destination's storage finishes writes out of order.
+    has_slow_writes: bool = False
+    # The longest that one of the commands to QEMU waits.
+    linger_s: float = 0.06
 
     def __str__(self) -> str:
         parts = [f"mode {self.mode}", f"{self.mbit or 'any'} Mbit/s", self.is_paused and "paused", self.wants_postcopy and "postcopy", self.ahead and f"{self.ahead} ahead"]
         parts += [self.before and f"after {self.before}", self.faults and f"{self.faults} at {self.moment}", self.ends_in_power_cut and "then a power cut"]
+        parts += [self.rests_early and "an early rest", self.ends_in_restart and "then a restart", self.has_slow_writes and "slow writes", f"gaps of {self.linger_s} s"]
         return ", ".join(it for it in parts if it)
 
 
@@ -60,6 +91,8 @@ class SeededMove(Move):
         self.logged: list[int] = []
         self.resized: Disk | None = None
         self.stopped: list[int] = []
+        # The pause waits for another writer, which may not begin after that.
+        self.pause_lock, self.is_pausing = threading.Lock(), False
 
     def precede(self) -> None:
         """Does all that comes before the move's order."""
@@ -75,6 +108,8 @@ class SeededMove(Move):
                 self.befall(kind, side)
             elif domain.undergo(kind):
                 self.kinds.add(f"before: {kind}")
+        if plan.ahead == "slow":
+            self.await_fresh(caller)
         if plan.ahead:
             caller.kill()
             caller.communicate()
@@ -90,16 +125,53 @@ class SeededMove(Move):
             sh(f"{DECANT} preparation cancel", check=False)
         self.source.is_prepared, self.destination.is_prepared = True, False
         self.sent_before = self.source.sent_bytes()
-        caller = spawn(f"{DECANT} host drain {self.source.name} --prepare {'--bandwidth 24mbit' * (self.plan.ahead == 'part')}")
-        can_be_copied = any(not disk.is_volume and not disk.is_encrypted for disk in self.domain.local)
-        if self.plan.ahead == "part":
+        is_slow = self.plan.ahead != "whole"
+        turns = self.stop_at_each_command() if self.plan.ahead == "snapshot" else None
+        caller = spawn(f"{DECANT} host drain {self.source.name} --prepare {'--bandwidth 48mbit' * is_slow}")
+        if turns:
+            self.snapshot_and_commit(caller, turns)
+        if self.plan.ahead in ("part", "slow"):
             self.await_share(caller, 0.2)
-        elif not wait(lambda: caller.poll() is not None, 120) or (caller.returncode and can_be_copied):
+        else:
+            self.await_fresh(caller)
+        self.kinds.add(f"{self.plan.ahead} ahead")
+        return caller
+
+    def await_fresh(self, caller: subprocess.Popen[str]) -> None:
+        # docs/seeds.md lists what only a move copies.
+        can_be_copied = any(not disk.is_volume and not disk.is_encrypted and not disk.base.startswith(LUNS) for disk in self.domain.local)
+        can_be_copied &= not self.domain.has_io_thread or SUITE.endswith("backports")
+        if not wait(lambda: caller.poll() is not None, 120) or (caller.returncode and can_be_copied):
             caller.kill()
             why = sh(f"{DECANT} host drain {self.source.name} --dry-run", check=False)
             raise Violation(f"a copy ahead with no fault has failed: {caller.communicate()[0][-700:]!r}; a dry run says {why[-400:]!r}")
-        self.kinds.add(f"{self.plan.ahead} ahead")
-        return caller
+
+    def stop_at_each_command(self) -> queue.Queue[threading.Event]:
+        """Each of the source's commands to QEMU waits until its event in that queue is set."""
+        turns: queue.Queue[threading.Event] = queue.Queue()
+
+        def take_turn(message: bytes) -> None:
+            if is_command(message):
+                turns.put(turn := threading.Event())
+                turn.wait(5)
+
+        self.source.on_message = take_turn
+        return turns
+
+    def snapshot_and_commit(self, caller: subprocess.Popen[str], turns: queue.Queue[threading.Event]) -> None:
+        disk = self.rng.choice(self.domain.local)
+        for act, commands in (self.domain.snapshot, self.rng.randint(1, 8)), (self.domain.commit, self.rng.randint(1, 14)):
+            turn = threading.Event()
+            for _ in range(commands):
+                turn.set()
+                if wait(lambda: not turns.empty() or caller.poll() is not None, 20) and not turns.empty():
+                    turn = turns.get()
+            say(f"    {act.__name__} of {disk.target}, after {commands} commands")
+            act(disk)
+            turn.set()
+        self.source.on_message = self.linger
+        while not turns.empty():
+            turns.get().set()
 
     def befall(self, kind: str, side: str) -> None:
         """A mishap outside the move, which is mended at once."""
@@ -118,25 +190,12 @@ class SeededMove(Move):
         host.free_disk()
         host.revive()
         if kind in ("cut", "power cut"):
-            self.await_reports()
+            await_reports()
         if not self.source.qemu(self.name):
             self.domain.start_or_fail()
         elif kind == "full disk":
             self.source.virsh(f"resume {self.name}", check=False)
         self.kinds.add(f"before: {kind}")
-
-    def await_reports(self) -> None:
-        """The controller may notice a silence only after it has ended. A host that passes for longer than that takes has reported since."""
-        doubted_at = time.time()
-
-        def have_come() -> bool:
-            nonlocal doubted_at
-            if not all(host["reachable"] for host in json.loads(sh(f"{DECANT} host list --json"))):
-                doubted_at = time.time()
-            time.sleep(0.2)
-            return time.time() - doubted_at > REPORT_TIMEOUT_S + 1
-
-        wait(have_come, 60, "the controller to hear from its hosts")
 
     def await_listed(self, state: str) -> None:
         def is_listed() -> bool:
@@ -155,7 +214,7 @@ class SeededMove(Move):
         if given:
             self.await_listed("running")
             said = sh(f"{DECANT} vm migrate {self.name} --to {self.destination.name} --dry-run", check=False)
-            if refused := [disk for disk in given if disk.path in said]:
+            if any(disk.path in said for disk in given):
                 say(f"    the dry run says {said[-200:]!r}")
                 self.kinds.add("a place made blank by hand")
                 for disk in given:
@@ -165,10 +224,10 @@ class SeededMove(Move):
             self.domain.has_foreign_volume = False
 
     def mend_listed_bases(self) -> None:
-        """A libvirtd that has restarted lists a disk's base in the XML that it sends, so the destination must have the same."""
+        """A libvirtd that has restarted lists a disk's base in the XML that it sends, and a definition may, so the destination must have the same."""
         for base in (disk.base for disk in self.domain.local if disk.base.startswith(IMAGES)):
             own, theirs = self.source.path(base), self.destination.path(base)
-            if own.read_bytes() != theirs.read_bytes() and base in self.source.virsh(f"dumpxml --migratable {self.name}"):
+            if own.read_bytes() != theirs.read_bytes() and base in self.source.virsh(f"'dumpxml --migratable {self.name}; dumpxml --inactive {self.name}'"):
                 self.await_listed("running")
                 said = sh(f"{DECANT} vm migrate {self.name} --to {self.destination.name} --dry-run", check=False)
                 if "cannot" not in said:
@@ -183,6 +242,7 @@ class SeededMove(Move):
         self.await_listed("paused" if self.plan.is_paused else "running")
         for host in self.hosts.values():
             host.on_message = self.on_message
+        self.destination.slow_writes(self.plan.has_slow_writes)
         self.sent_before, self.logged = self.source.sent_bytes(), [len(host.log("agent")) for host in self.hosts.values()]
         return order
 
@@ -193,11 +253,13 @@ class SeededMove(Move):
         return [BY_BITMAP] * (seeds > compared) + [BY_DIGESTS] * (compared > 0)
 
     def linger(self, message: bytes) -> None:
-        if any(f'"{it}"'.encode() in message for it in QMP):
-            time.sleep(self.rng.choice([0, 0.02, 0.06]))
+        if is_command(message):
+            time.sleep(self.rng.choice([0, 1 / 3, 1]) * self.plan.linger_s)
 
     def on_message(self, message: bytes) -> None:
         self.linger(message)
+        if self.plan.rests_early and b'"blockdev-mirror"' in message and not self.plan.is_paused:
+            self.domain.rest()
         if self.plan.moment in QMP and f'"{self.plan.moment}"'.encode() in message and not self.reached.is_set():
             self.calls_to_skip -= 1
             if self.calls_to_skip < 0:
@@ -210,6 +272,9 @@ class SeededMove(Move):
             self.struck.wait()
         if procedure == SUSPEND and self.plan.ends_in_power_cut and not self.plan.is_paused:
             self.domain.rest()
+        if procedure == SUSPEND:
+            with self.pause_lock:
+                self.is_pausing = True
         super().on_call(procedure)
 
     def await_share(self, caller: subprocess.Popen[str], most: float = 0.5) -> bool:
@@ -244,8 +309,13 @@ class SeededMove(Move):
                 super().strike("virsh destroy", side)
                 if side in self.outcome.killed:
                     super().strike("virsh start", side)
+            case "another writer":
+                with self.pause_lock:
+                    runs = self.source not in self.dark and self.source.qemu(self.name) and not self.is_paused_on(self.source)
+                    if runs and not self.is_pausing and (disks := [disk for disk in domain.local if disk.format == "raw"]):
+                        domain.write_beside_qemu(self.rng.choice(disks))
             case "tenant resize":
-                if self.resized is None and (disks := [it for it in domain.local if not it.is_volume and not it.is_encrypted]):
+                if self.resized is None and (disks := [it for it in domain.local if it.is_resizable]):
                     self.resized = self.rng.choice(disks)
                     self.begin(kind, host.spawn(f"virsh -q {domain.resize_command(self.resized)}"))
             case "tenant backup":
@@ -273,6 +343,7 @@ class SeededMove(Move):
         super().await_end(caller)
         for host in self.hosts.values():
             host.on_message = host.on_call = lambda _: None
+        self.destination.slow_writes(False)
         if any(kind == "tenant resize" and command.returncode == 0 for kind, command in self.commands):
             self.domain.note_resize(self.resized)
 
@@ -298,7 +369,12 @@ class SeededMove(Move):
             domain.may_have_arrived = ending == "stayed" and (domain.may_have_arrived or self.destination in self.dark)
             if not wait(lambda: not domain.leaks() + domain.stray_files() or time.sleep(0.3), 40):
                 raise Violation(f"the move has left {', '.join(domain.leaks() + domain.stray_files())}")
+            if self.plan.ends_in_restart:
+                self.kinds.add("a restart after the move")
+                domain.scan_after_restart()
         domain.judge_precious()
+        if ending == "moved" and not REUSES_OLD_DISKS:
+            domain.keep_old_disks()
 
     def check_state_files(self) -> None:
         """It has no variables, and no TPM."""

@@ -182,6 +182,13 @@ class Blocks(unittest.TestCase):
             self.scan(requests, [value, 0xB, 0xC], restarts=True)
         self.assert_wrong(requests, [0xA, 0xB, 0xC], restarts=True)
 
+    def test_requests_in_flight_at_once_all_count_and_a_flush_among_them_covers_none(self):
+        requests = ["write 0 2 1 30 ok", "write 0 0 1 10 flush 0 0 0 0 zero 0 1 1 0 ok"]
+        self.scan(requests, [0x10, 0, 0x30])
+        self.assert_wrong(requests, [0x10, 0xB, 0x30])
+        self.scan(requests, [0xA, 0xB, 0x30], restarts=True)
+        self.assert_wrong(requests, [0x10, 0, 0xC], restarts=True)
+
     def test_a_write_with_no_answer_may_have_been_made(self):
         for value in 0xB, 0x10:
             self.scan(["write 0 1 1 10 "], [0xA, value, 0xC], restarts=True)

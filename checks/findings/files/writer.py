@@ -1,24 +1,25 @@
 """A domain that runs writer.c on up to three local disks, and what its tenant and its hosts' operator may do to it between two moves."""
 
 import json
+import os
 import random
 import time
 import uuid
 from pathlib import Path
 from typing import Any
 
-from blocks import BLOCK, TABLE_WORDS, BlockLedger
+from blocks import BLOCK, STRANGERS_BLOCKS, TABLE_WORDS, BlockLedger, contents
 from domain import IMAGES, QEMU, SHARED, Domain, digests
 from judge import Violation, judge_bystanders, judge_requests
-from local_disks import Disk, VolumeHost
-from rig import MACHINE, say, wait
+from local_disks import IO_THREAD, Disk, VolumeHost
+from rig import MACHINE, W, say, wait
 
 TABLES = 16 << 20
 # By the tenant, which must all succeed.
 EVENTS = ["restart", "offline write", "write below the cache", "restore into a new file", "snapshot and commit", "block copy"]
-EVENTS += ["resize", "shrink and grow", "backup", "checkpoint", "redefine"]
-# By the operator, to what the other host keeps of the disks.
-MEDDLING = ["write to the seed", "delete the seed", "write to the other base", "write to the other volume"]
+EVENTS += ["resize", "shrink and grow", "backup", "checkpoint", "redefine", "define from the live XML"]
+# By the operator: to what the other host keeps of the disks, and to a disk under its running guest.
+MEDDLING = ["write to the seed", "delete the seed", "write to the other base", "write to the other volume", "copy the other base again", "another writer"]
 
 
 class Writer(Domain):
@@ -36,9 +37,11 @@ class Writer(Domain):
         # Whether the other host's volumes hold someone else's data.
         self.has_foreign_volume = False
         self.may_have_arrived = False
+        self.has_io_thread = any(IO_THREAD in disk.driver for disk in self.local)
         self.console.touch()
         Path(SHARED, f"{name}.xml").write_text(f"""<domain type='qemu'><name>{name}</name><uuid>{self.uuid}</uuid><memory unit='MiB'>32</memory>
             <os><type arch='x86_64' machine='{MACHINE}'>hvm</type><kernel>{SHARED}/writer</kernel></os><features><acpi/></features>
+            {'<iothreads>1</iothreads>' * self.has_io_thread}
             <devices>{''.join(disk.xml() for disk in self.local)}<controller type='usb' model='none'/><memballoon model='none'/>
             <serial type='file'><source path='{self.console}' append='on'/><log file='/var/log/libvirt/qemu/{name}.console' append='on'/></serial>
             </devices></domain>""")
@@ -98,6 +101,19 @@ class Writer(Domain):
             self.judge_scan()
         return refusal
 
+    def stop(self) -> None:
+        """Ends its QEMU in order, and checks the images."""
+        self.tenant(f"destroy {self.name} --graceful")
+        self.read_console()
+        for disk in self.local:
+            disk.check(self.host)
+
+    def scan_after_restart(self) -> None:
+        """The definition may open the images otherwise than the QEMU of a move did."""
+        self.rest()
+        self.stop()
+        self.start_or_fail()
+
     def start_or_fail(self) -> None:
         if refusal := self.start(self.host):
             raise Violation(f"the guest cannot start from its definition: {refusal}")
@@ -146,8 +162,10 @@ class Writer(Domain):
         """Says whether it has a disk to which that can happen."""
         name, rng = self.name, self.rng
         suits = {
-            "resize": lambda it: not it.is_volume and not it.is_encrypted,
-            "shrink and grow": lambda it: not it.is_volume and not it.is_encrypted,
+            "resize": lambda it: it.is_resizable,
+            "shrink and grow": lambda it: it.is_resizable,
+            "another writer": lambda it: it.format == "raw",
+            "copy the other base again": lambda it: it.base.startswith(IMAGES),
             "restore into a new file": lambda it: not it.is_volume,
             "write to the other volume": lambda it: it.kind == "a volume",
             "block copy": lambda it: it.kind in ("raw", "qcow2"),
@@ -163,17 +181,15 @@ class Writer(Domain):
         disk = rng.choice(disks)
         blocks = self.ledger.disks[disk.index]
         first, values = rng.randrange(100, len(blocks.values) - 256), [rng.getrandbits(29) | 1 << 30 for _ in range(256)]
-        others = [it.target for it in self.local if it is not disk]
         say(f"    {event}, of {disk.target}")
         match event:
             case "restart" | "offline write" | "write below the cache":
-                self.tenant(f"destroy {name} --graceful")
-                self.read_console()
+                self.stop()
                 if event != "restart":
                     self.write_offline(disk, first, values, is_below=event != "offline write")
                 self.start_as_restored()
             case "restore into a new file":
-                self.tenant(f"destroy {name} --graceful")
+                self.stop()
                 self.host.sh(f"cp --sparse=always {disk.path} {disk.path}.new && mv {disk.path}.new {disk.path} && sync -f {disk.path}")
                 self.start_as_restored()
             case "shrink and grow":
@@ -187,12 +203,21 @@ class Writer(Domain):
                 self.other().sh(f"dd if=/dev/urandom of={disk.path} bs=4k count=3 seek={first}")
                 self.has_foreign_volume = True
             case "snapshot and commit":
-                specs = [f"{disk.target},file={IMAGES}/{name}-top.qcow2", *(f"{it},snapshot=no" for it in others)]
-                self.tenant(f"snapshot-create-as {name} --disk-only --no-metadata --atomic --diskspec {' --diskspec '.join(specs)}")
-                self.work("w", 100)
-                self.tenant(f"blockcommit {name} {disk.target} --active --shallow --pivot --wait")
-                self.host.sh(f"rm {IMAGES}/{name}-top.qcow2")
-                self.redefine()
+                self.snapshot(disk)
+                self.commit(disk)
+            case "another writer":
+                self.write_beside_qemu(disk)
+            case "copy the other base again":
+                base = self.other().path(disk.base)
+                # In place, as scp does.
+                with open(base, "r+b", buffering=0) as file:
+                    data = file.readall()
+                    file.truncate(1 << 20)
+                    time.sleep(1)
+                    os.pwrite(file.fileno(), data, 0)
+                self.other().sync()
+            case "define from the live XML":
+                self.define_as_it_runs()
             case "block copy":
                 for path, gone in (f"{IMAGES}/{name}-copy", disk.path), (disk.path, f"{IMAGES}/{name}-copy"):
                     self.tenant(f"blockcopy {name} {disk.target} {path} --format {disk.format} --transient-job --pivot --wait")
@@ -207,6 +232,7 @@ class Writer(Domain):
                 self.work("w", 100)
                 self.end_backup()
             case "checkpoint":
+                others = [it.target for it in self.local if it is not disk]
                 self.tenant(f"checkpoint-create-as {name} --diskspec {' --diskspec '.join([disk.target, *(f'{it},checkpoint=no' for it in others)])} now")
                 self.work("w", 50)
                 self.tenant(f"checkpoint-delete {name} now")
@@ -232,6 +258,34 @@ class Writer(Domain):
                     path.unlink(missing_ok=True)
                     self.precious.pop(str(path), None)
         return True
+
+    def snapshot(self, disk: Disk) -> None:
+        specs = [f"{it.target},{f'file={IMAGES}/{self.name}-top.qcow2' if it is disk else 'snapshot=no'}" for it in self.local]
+        self.tenant(f"snapshot-create-as {self.name} --disk-only --no-metadata --atomic --diskspec {' --diskspec '.join(specs)}")
+        self.work("w", 100)
+
+    def commit(self, disk: Disk) -> None:
+        self.tenant(f"blockcommit {self.name} {disk.target} --active --shallow --pivot --wait")
+        self.host.sh(f"rm {IMAGES}/{self.name}-top.qcow2")
+        self.redefine()
+
+    def write_beside_qemu(self, disk: Disk) -> None:
+        """As `virsh vol-upload` does, to a raw disk."""
+        values = [self.rng.getrandbits(29) | 1 << 30 for _ in STRANGERS_BLOCKS]
+        Path(W, "blocks").write_bytes(contents(values))
+        self.host.sh(f"dd if={W}/blocks of={disk.path} bs={BLOCK} seek={STRANGERS_BLOCKS.start} conv=notrunc,fsync")
+        self.ledger.disks[disk.index].values[STRANGERS_BLOCKS.start : STRANGERS_BLOCKS.stop] = values
+
+    def define_as_it_runs(self) -> None:
+        """The definition then lists each disk's base."""
+        Path(SHARED, "live.xml").write_text(self.host.virsh(f"dumpxml {self.name}"))
+        self.tenant(f"define {SHARED}/live.xml")
+        self.host.sync()
+
+    def keep_old_disks(self) -> None:
+        """Only `host clean` may remove an old disk, and nothing may write to it."""
+        self.other().sync()
+        self.precious |= digests([path for disk in self.local for path in self.kept_elsewhere(disk) if "decant-old" in path.name and str(path) not in self.precious])
 
     def redefine(self) -> None:
         self.tenant(f"define {SHARED}/{self.name}.xml")
