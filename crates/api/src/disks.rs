@@ -167,6 +167,9 @@ pub enum Expected {
 pub struct Allocation {
     /// The unit in which `thin_bytes` counts its data.
     pub unit_bytes: u64,
+    /// Whether the disk is a slice, whose place may be larger.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_slice: bool,
     /// The options for a new qcow2 copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub qcow2: Option<Qcow2Options>,

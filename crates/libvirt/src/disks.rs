@@ -77,6 +77,8 @@ pub struct Disk {
     data_file: Option<Source>,
     /// Whether its own image has one, be that on the network.
     pub has_data_file: bool,
+    /// Whether its own image is only a part of its file or device.
+    pub is_slice: bool,
     /// Where its own image begins within its file or device, if it is a slice of that.
     pub offset: u64,
     /// Whose I/O thread serves it, if any does.
@@ -176,6 +178,7 @@ impl Disk {
                 .flat_map(|it| children(it, "source"))
                 .find_map(Source::read),
             has_data_file: own.is_some_and(|it| children(it, "dataStore").next().is_some()),
+            is_slice: own.is_some_and(|source| children(source, "slices").next().is_some()),
             offset: (own.into_iter().flat_map(|it| children(it, "slices")))
                 .flat_map(|it| children(it, "slice"))
                 .find_map(|it| it.attribute("offset")?.parse().ok())
@@ -306,6 +309,11 @@ impl Connection {
     /// Whether a migration takes `migrate_disks_detect_zeroes`, which came in libvirt 10.9.
     pub fn can_detect_zeroes(&mut self) -> Result<bool, Error> {
         Ok(self.library_version()? >= 10_009_000)
+    }
+
+    /// Whether Prepare makes a slice of a larger device for a plain raw disk, which came in libvirt 10.0.
+    pub fn can_slice_devices(&mut self) -> Result<bool, Error> {
+        Ok(self.library_version()? >= 10_000_000)
     }
 
     /// Why QEMU must not be asked about that domain's disks, if so. Its reply nests one level for each image

@@ -13,8 +13,9 @@ use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain, Error};
 
 use crate::plan::{DiskPlan, Handling, Located};
+use crate::storage::copies::estimate::thin_bytes;
 use crate::storage::error::DiskError;
-use crate::storage::marking::{Marked, thin_bytes};
+use crate::storage::marking::Marked;
 
 impl DiskPlan {
     /// The disks to copy whole, so that none needs an image that differs. Fails with the difference of one

@@ -1,8 +1,8 @@
 //! The NBD server that decant starts in a guest's QEMU, and the ways in which it can end that QEMU.
 //!
 //! - Before QEMU 10.1, to remove an export [hangs QEMU for good](hangs_beside_jobs) if a block job runs on that disk
-//!   in an I/O thread. In any QEMU the guest stands still until the job's requests have returned. So an export
-//!   comes and goes only here, and only while [no job runs](check_quiet).
+//!   in an I/O thread. In any QEMU the guest stands still until the job's requests have returned. So a running
+//!   guest's exports come and go only here, and only while no job runs.
 //! - QEMU 7.2 hangs for good if its server is stopped during a client's handshake. So the server's owner keeps
 //!   its handshakes apart from [`stop`], and a guard first [shuts a silent agent out](decant_vmm::Whereabouts::cut_relay).
 //! - An old QEMU [aborts](aborts_in_io_threads) when a client hangs up on a disk that an I/O thread serves.
@@ -44,7 +44,7 @@ pub(crate) enum ExportError {
 }
 
 /// Fails if QEMU has a job that has yet to end, but for one that the caller may be `beside`.
-pub(crate) fn check_quiet(
+fn check_quiet(
     monitor: &mut Connection,
     domain: &Domain,
     beside: Beside,
@@ -66,6 +66,31 @@ fn running_job(jobs: &Value, beside: Beside) -> Option<&str> {
         };
         (!is_quiet).then_some(id)
     })
+}
+
+/// QEMU refuses if anyone's server runs already.
+pub(crate) fn start(
+    monitor: &mut Connection,
+    (domain, socket): (&Domain, &Path),
+    beside: Beside,
+) -> Result<(), ExportError> {
+    check_quiet(monitor, domain, beside)?;
+    let address = json!({ "type": "unix", "data": { "path": socket } });
+    let server = json!({ "addr": address, "max-connections": 0 });
+    Ok(monitor.qmp(domain, "nbd-server-start", server).map(drop)?)
+}
+
+/// Adds an export that can only be read. Its name is its `id`, and `options` has at least its `node-name`.
+pub(crate) fn add_export(
+    monitor: &mut Connection,
+    (domain, id): (&Domain, &str),
+    mut options: Value,
+    beside: Beside,
+) -> Result<(), ExportError> {
+    check_quiet(monitor, domain, beside)?;
+    (options["type"], options["id"], options["name"]) = ("nbd".into(), id.into(), id.into());
+    options["writable"] = false.into();
+    Ok(monitor.qmp(domain, "block-export-add", options).map(drop)?)
 }
 
 pub(crate) fn remove_export(
@@ -109,7 +134,7 @@ pub(crate) fn aborts_in_io_threads(
 }
 
 /// Whether the domain's QEMU may hang if a disk that an I/O thread serves loses an export beside a job. Only
-/// libvirt's own job keeps a tenant's from starting just after [`check_quiet`].
+/// libvirt's own job keeps a tenant's from starting just after QEMU was asked for its jobs.
 pub(crate) fn hangs_beside_jobs(monitor: &mut Connection, domain: &Domain) -> Result<bool, Error> {
     // It drains the job while it holds the lock of the block graph, which the job waits for.
     Ok(version(monitor, domain)? < (10, 1, 0))

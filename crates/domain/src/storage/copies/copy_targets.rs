@@ -134,7 +134,18 @@ impl Target {
             return Err(io::Error::other(why));
         }
         let is_named = !users.is_empty();
-        let target = Self::judge(storage, domain, wanted, (real, found), (is_ordered, is_named));
+        let may_be_slice = wanted.allocation.is_none_or(|allocation| allocation.is_slice);
+        let may_be_larger = wanted.format == "raw"
+            && (may_be_slice
+                || !wanted.is_encrypted
+                    && libvirt.can_slice_devices().map_err(io::Error::other)?);
+        let target = Self::judge(
+            storage,
+            domain,
+            wanted,
+            (real, found),
+            (is_ordered, is_named, may_be_larger),
+        );
         target.map(|target| Self { is_named, ..target })
     }
 
@@ -144,7 +155,7 @@ impl Target {
         domain: &Domain,
         wanted: Wanted,
         (real, found): (PathBuf, Option<(Handle, Stat)>),
-        (is_ordered, is_named): (bool, bool),
+        (is_ordered, is_named, may_be_larger): (bool, bool, bool),
     ) -> io::Result<Self> {
         let refuse = |reason: String| Err(io::Error::other(reason));
         let Wanted { path, format, bytes, .. } = &wanted;
@@ -218,8 +229,8 @@ impl Target {
         let is_empty_overlay = header.has_backing_file();
         // A raw disk may be a slice of its file or device.
         let size = occupant.bytes()?;
-        let fits =
-            size == *bytes || size > *bytes && format == "raw" && (is_ordered || !is_replaceable);
+        let fits = size == *bytes
+            || size > *bytes && (format == "raw" && is_ordered || may_be_larger && !is_replaceable);
         // It cannot tell zeros from what was never written, so a backing file could later show through.
         let loses_zeros = format == "qcow2" && !header.is_version_3() && !keeps_backing;
         if is_replaceable && (!fits || loses_zeros || is_empty_overlay && !keeps_backing) {
@@ -237,6 +248,19 @@ impl Target {
             );
         }
         let lies_on = occupant.backing().map(|it| (path.with_file_name(it.0), it.1));
+        if !is_ordered && format == "qcow2" && header.is_encrypted() != wanted.is_encrypted {
+            let kind = if wanted.is_encrypted { "an encrypted" } else { "a plain" };
+            return refuse(format!("the disk needs {kind} image; make it anew"));
+        }
+        // A space of the disk's full size stands for one that could not be measured.
+        if is_device && format == "qcow2" && wanted.space != *bytes {
+            let (room, needed) = (occupant.medium.image("raw").bytes()?, wanted.space);
+            if room < needed {
+                return refuse(format!(
+                    "it has {room} bytes, and the image needs {needed}; extend it"
+                ));
+            }
+        }
         let space = wanted.space_in(header.options().map_or(0, |own| own.unit_bytes()));
         Ok(Self {
             wanted: Wanted { space, ..wanted },

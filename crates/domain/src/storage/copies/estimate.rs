@@ -32,7 +32,7 @@ pub(crate) fn allocation(
     if let Some(options) = qcow2.as_mut().filter(|_| carrier == MigrationEngine::Libvirt) {
         options.cluster_bytes = options.cluster_bytes.min(DEFAULT_UNIT_BYTES);
     }
-    Allocation { unit_bytes: unit_bytes((disk, path)), qcow2 }
+    Allocation { unit_bytes: unit_bytes((disk, path)), is_slice: disk.is_slice, qcow2 }
 }
 
 /// On a source: the space that a disk's copy in that `format` will take, if it stays thin.

@@ -20,7 +20,7 @@ use super::error::SeedError;
 use super::machine::Slot;
 use crate::carrier::sockets::{connect_to, private_directory};
 use crate::storage::nbd::{Client, Context};
-use crate::storage::nbd_server::{self, Beside};
+use crate::storage::nbd_server::{self, Beside, ExportError};
 
 const MARKER: &str = "decant-seeding";
 
@@ -122,12 +122,10 @@ impl Tap {
         let (node, id) = (&self.nodes[disk], format!("decant-seed-{:08x}", rand::random::<u32>()));
         let mut session = self.session()?;
         self.serve(&mut session)?;
-        nbd_server::check_quiet(&mut session.monitor, &self.domain, Beside::HeldMirror)?;
         self.add(&mut session, node, COPY, true)?;
         let merge = json!({ "node": node.name, "target": COPY, "bitmaps": [bitmap] });
         self.qmp(&mut session, "block-dirty-bitmap-merge", merge)?;
-        let export = json!({ "type": "nbd", "id": id, "name": id, "node-name": node.name, "bitmaps": [COPY] });
-        self.qmp(&mut session, "block-export-add", export)?;
+        self.export(&mut session, &id, json!({ "node-name": node.name, "bitmaps": [COPY] }))?;
         let context = Context::Dirty(COPY);
         let mut client = self.open(&session, &id, Some(context))?;
         drop(session);
@@ -181,21 +179,21 @@ impl Tap {
         if session.is_serving {
             return Ok(());
         }
-        nbd_server::check_quiet(&mut session.monitor, &self.domain, Beside::HeldMirror)?;
         self.mark()?;
-        let address = json!({ "type": "unix", "data": { "path": self.directory.join(SOCKET) } });
-        let server = json!({ "addr": address, "max-connections": 0 });
-        match session.monitor.qmp(&self.domain, "nbd-server-start", server) {
-            Err(Error::Monitor(why)) => return Err(SeedError::NoServer(why)),
-            started => session.is_serving = started.map(|_| true)?,
+        let socket = self.directory.join(SOCKET);
+        match nbd_server::start(&mut session.monitor, (&self.domain, &socket), Beside::HeldMirror) {
+            Err(ExportError::Libvirt(Error::Monitor(why))) => return Err(SeedError::NoServer(why)),
+            started => session.is_serving = started.map(|()| true)?,
         }
         self.nodes.iter().enumerate().try_for_each(|(disk, node)| {
-            let name = export_name(disk);
-            let export = json!({
-                "type": "nbd", "id": name, "name": name, "node-name": node.image, "allocation-depth": true,
-            });
-            self.qmp(session, "block-export-add", export)
+            let options = json!({ "node-name": node.image, "allocation-depth": true });
+            self.export(session, &export_name(disk), options)
         })
+    }
+
+    fn export(&self, session: &mut Session, id: &str, options: Value) -> Result<(), SeedError> {
+        let export = (&self.domain, id);
+        Ok(nbd_server::add_export(&mut session.monitor, export, options, Beside::HeldMirror)?)
     }
 
     fn open(
