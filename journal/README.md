@@ -689,3 +689,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [Guests that crashed while no controller led were never counted](bug-crashes-with-no-leader.md).
 - [An imported pin had no effect on a domain that had been renamed](bug-imported-pin-of-a-renamed-domain.md).
 - [`vm destroy` succeeded while a host that the store lacked ran the guest](bug-destroyed-before-the-confirm.md).
+- [A local LUN's copy lost its guest's writes](bug-lun-loses-writes.md).
+- [Zeros beside a write corrupted a qcow2 copy](bug-split-cluster-corrupts-qcow2.md).
+- [Stopping the NBD server beside a block job hung QEMU](bug-export-beside-a-job-hangs-qemu.md).
+- [A dry run broke the monitor of a domain with 25 snapshots](bug-long-chain-breaks-the-monitor.md).
+- [A thin disk's copy took many times the space that it had booked](bug-copy-swells.md).
+- [Copying a `copy_on_read` overlay filled its source](bug-copy-on-read-fills-the-source.md).
+- [A blank volume of another size was found only once it had been filled](bug-place-of-another-size.md).
