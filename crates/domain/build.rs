@@ -9,15 +9,18 @@ const PRELOAD: &str = "src/carrier/preload";
 
 /// Of the one that lends a running QEMU's dirty log.
 const LOG: &str = "src/carrier/qemu_log/log.c";
+const DRAIN: &str = "src/carrier/qemu_log/drain.h";
 
 fn main() {
     println!("cargo::rerun-if-changed={PRELOAD}");
     let sources = ["ram.c", "trim.c", "pace.c", "devices.c", "monitor.c"];
     build("align.so", &sources.map(|name| format!("{PRELOAD}/{name}")));
 
-    println!("cargo::rerun-if-changed={LOG}");
     let mut hasher = DefaultHasher::new();
-    hasher.write(&std::fs::read(LOG).expect("the library has its source"));
+    for source in [LOG, DRAIN] {
+        println!("cargo::rerun-if-changed={source}");
+        hasher.write(&std::fs::read(source).expect("the library has its source"));
+    }
     // A thread's name has room for no more.
     let version = format!("{:04x}", hasher.finish() & 0xffff);
     println!("cargo::rustc-env=LOG_VERSION={version}");

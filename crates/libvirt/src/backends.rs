@@ -15,8 +15,12 @@ pub struct ServedDevice {
     pub is_card: bool,
     /// Whether it is a disk.
     pub is_disk: bool,
-    /// Whether its queues are split rings, at addresses that no IOMMU translates.
-    pub has_plain_rings: bool,
+    /// Whether its queues are packed rings, if its backend has those.
+    pub asks_for_packed_rings: bool,
+    /// Whether it is behind the domain's IOMMU, if that [has one](DomainXml::has_iommu).
+    pub asks_for_iommu: bool,
+    /// Where its backend listens, unless libvirt has started that.
+    pub socket: Option<String>,
 }
 
 /// Where QEMU and a backend meet.
@@ -42,11 +46,16 @@ impl DomainXml<'_> {
                 alias: of("alias", "name").map(String::from),
                 is_card: is_named(device, "interface"),
                 is_disk: is_named(device, "disk"),
-                has_plain_rings: ["packed", "iommu"]
-                    .iter()
-                    .all(|name| of("driver", name) != Some("on")),
+                asks_for_packed_rings: of("driver", "packed") == Some("on"),
+                asks_for_iommu: of("driver", "iommu") == Some("on"),
+                socket: of("source", "path").or(of("source", "socket")).map(String::from),
             }
         })
+    }
+
+    /// Whether the guest has an IOMMU.
+    pub fn has_iommu(&self) -> bool {
+        self.has("devices/iommu")
     }
 
     /// The sockets that the XML names for backends. libvirt chooses that of a virtiofsd which it starts.

@@ -51,6 +51,7 @@ fn check(
     let Offer { xml, definition, stream, .. } = &accepted.offer;
     let disks = DomainXml::parse(xml).map_err(failed)?.disks();
     check_takes_copies(libvirt, &disks, &local.copied).map_err(failed)?;
+    backends::check_uncached(&DomainXml::parse(xml).map_err(failed)?).map_err(failed)?;
     definition::check_no_managed_save(domain).map_err(failed)?;
     stream.iter().try_for_each(|it| check_for_bitmaps(&it.images_with_bitmaps)).map_err(failed)?;
     if let Some(xml) = definition {

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use decant_libvirt::{Connection, Domain, Flash, JobStats, cookie_statistics, with_bitmaps_of};
+use decant_libvirt::{
+    Connection, Domain, DomainXml, Flash, JobStats, XmlView, cookie_statistics, with_bitmaps_of,
+};
 use decant_vmm::{Error, Invitation, Sent, StreamFigures};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -10,6 +12,7 @@ use serde_json::json;
 use super::Departure;
 use crate::carrier::confinement::Confinement;
 use crate::carrier::flash::FlashWatch;
+use crate::carrier::qemu_log::Drain;
 use crate::carrier::sockets::Sockets;
 use crate::carrier::{qemu, qemu_tls};
 use crate::inventory::open_images::ImageWatch;
@@ -46,6 +49,7 @@ pub(super) struct Stream {
     with_bitmaps: NodesWithBitmaps,
     flash: Option<FlashWatch>,
     servers: Option<StreamWatch>,
+    _drain: Option<Drain>,
     began: Instant,
     cookie: String,
 }
@@ -80,7 +84,18 @@ impl Stream {
         let servers =
             StreamWatch::start(&copy.libvirt, (domain, process.pid()), &departure.servers);
         let servers = Some(servers.map_err(|why| failed(&why))?);
+        let mut drain = None;
+        if departure.backends.has_storage() {
+            let xml = job.xml(domain, XmlView::Live).map_err(|why| failed(&why))?;
+            let xml = DomainXml::parse(&xml).map_err(|why| failed(&why))?;
+            let warn = |why: &String| {
+                tracing::warn!(vm = domain.name, why, "the pause cannot wait for its backends")
+            };
+            drain =
+                Drain::start(&copy.libvirt, (process, confinement), &xml).inspect_err(warn).ok();
+        }
         Ok(Self {
+            _drain: drain,
             sockets,
             copied: sent.into_iter().map(|disk| disk.target).collect(),
             with_bitmaps,

@@ -16,6 +16,12 @@ impl DomainXml<'_> {
     pub fn has_virtio_mem(&self) -> bool {
         self.all("devices/memory").any(|node| node.attribute("model") == Some("virtio-mem"))
     }
+
+    /// Whether its guest changes QEMU's map of RAM as it does so.
+    pub fn has_dynamic_memory_slots(&self) -> bool {
+        self.all("devices/memory/target")
+            .any(|node| node.attribute("dynamicMemslots") == Some("yes"))
+    }
 }
 
 pub(super) fn vet(xml: &DomainXml<'_>, verdict: &mut Verdict) {

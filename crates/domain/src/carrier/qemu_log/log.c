@@ -22,7 +22,7 @@
 #include <unistd.h>
 
 /* session.rs has the same four. */
-enum command { HELLO = 1, START, SYNC, PEEK, TAKE };
+enum command { HELLO = 1, START, SYNC, PEEK, TAKE, DRAIN };
 enum status { DONE, NO_SYMBOL, SWITCHED_OFF, MIGRATING, NO_SUCH_RAM, OTHER_LAYOUT, NEEDS_DISCARDS, NOT_STARTED };
 struct request {
     uint64_t id, command, address, bytes;
@@ -72,8 +72,11 @@ static void *find(const char *name, const char *older)
     return found;
 }
 
+#include "drain.h"
+
 static void find_all(void)
 {
+    find_for_drain();
     lock = find("bql_lock_impl", "qemu_mutex_lock_iothread_impl");
     unlock = find("bql_unlock", "qemu_mutex_unlock_iothread");
     join_rcu = find("rcu_register_thread", NULL);
@@ -154,6 +157,7 @@ static enum status start(void)
 
 static void stop(void)
 {
+    wants_drain = false;
     if (!is_on && !owes_stop)
         return;
     lock(__FILE__, __LINE__);
@@ -199,6 +203,8 @@ static enum status carry_out(const struct request *request, struct snapshot **fo
 {
     if (request->command == START)
         return start();
+    if (request->command == DRAIN)
+        return drain_at_each_stop(), DONE;
     if (is_migrating())
         return MIGRATING;
     if (!is_on || !(*flags & FLAG))

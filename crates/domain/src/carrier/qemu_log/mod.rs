@@ -7,6 +7,8 @@
 //! 1. It is used only after a [`rehearsal`] on that very program.
 //! 2. The engine compares a sample of pages on both hosts before the commit.
 //! 3. After any [`doubt`], QEMU's stream carries a domain that needs the log, and page tables track any other.
+//!
+//! The same library has a pause [wait for a backend's requests](Drain), whichever carrier moves the domain.
 
 mod doubt;
 mod rehearsal;
@@ -100,6 +102,21 @@ fn refusal(why: &str, cause: &str) -> String {
     format!("{why}, so decant's engine needs QEMU's dirty log, but {cause}")
 }
 
+/// The log is whole only while the guest changes no more than the contents of its RAM. QEMU's own migration has
+/// virtio-mem refuse the guest's requests, and the library stops only the balloon.
+fn check_memory(xml: &DomainXml<'_>, is_on_tmpfs: bool) -> Result<(), String> {
+    if xml.has_dynamic_memory_slots() {
+        // That holds for vhost-net too. See `journal/bug-new-slot-ends-the-backends-log.md`.
+        Err("that log lacks what vhost devices write once `dynamicMemslots` has added a slot"
+            .into())
+    } else if xml.has_virtio_mem() && !is_on_tmpfs {
+        // The engine sees what is freed only in a file.
+        Err("that log lacks what its virtio-mem frees of private RAM".into())
+    } else {
+        Ok(())
+    }
+}
+
 /// The first and the third guard.
 fn check(qemu: &Process, xml: &DomainXml<'_>, confinement: Confinement) -> Result<(), String> {
     find_doubt(qemu).map_or(Ok(()), Err)?;
@@ -145,10 +162,8 @@ impl Tracking {
             None => Need::Nothing,
         };
         let confinement = Confinement::of_host(connection)?;
-        // The library stops only the balloon, and the engine sees what is freed only in a file.
-        Ok(choose(need, setting, || match xml.has_virtio_mem() && !is_on_tmpfs {
-            true => Err("that log lacks what its virtio-mem frees of private RAM".into()),
-            false => check(qemu, xml, confinement),
+        Ok(choose(need, setting, || {
+            check_memory(xml, is_on_tmpfs).and_then(|()| check(qemu, xml, confinement))
         }))
     }
 
@@ -175,6 +190,30 @@ impl Tracking {
             marked,
             stopping,
         })))
+    }
+}
+
+/// While this is kept, a pause of QEMU's lets its vhost-user disks and file systems finish their requests first.
+/// A [`QemuLog`] that is on does the same.
+pub struct Drain {
+    _session: Session,
+}
+
+impl Drain {
+    /// For QEMU's stream, which goes on without it. The error says why the library cannot be used.
+    pub(crate) fn start(
+        libvirt: &Libvirt,
+        (qemu, confinement): (&Process, Confinement),
+        xml: &DomainXml<'_>,
+    ) -> Result<Self, String> {
+        if libvirt.qemu_log == LogUse::Never {
+            return Err("`qemu_log` is \"never\"".into());
+        }
+        libvirt.check_injection().and_then(|()| confinement.check_engine())?;
+        rehearse(&format!("/proc/{}/exe", qemu.pid()), xml.uses_kvm(), confinement.libraries())?;
+        let session = Session::open(qemu, confinement.libraries());
+        let drain = |session: Session| session.ask(Command::Drain, 0..0).map(|_| session);
+        session.and_then(drain).map(|_session| Self { _session }).map_err(|error| error.to_string())
     }
 }
 
@@ -267,6 +306,9 @@ impl WriteLog for QemuLog {
     }
 
     fn start(&self) -> io::Result<()> {
+        if !Sabotage::LateRequestsIgnored.is_on() {
+            self.ask(Command::Drain, 0..0)?;
+        }
         self.ask(Command::Start, 0..0).map(|_| self.is_on.store(true, Ordering::SeqCst))
     }
 
@@ -313,6 +355,18 @@ impl WriteLog for QemuLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_log_takes_virtio_mem_only_with_fixed_slots_in_shared_files() {
+        let is_whole = |slots, is_on_tmpfs| {
+            let xml = format!(
+                "<domain><devices><memory model='virtio-mem'><target dynamicMemslots='{slots}'/>\
+                 </memory></devices></domain>"
+            );
+            check_memory(&DomainXml::parse(&xml).unwrap(), is_on_tmpfs).is_ok()
+        };
+        assert!(is_whole("no", true) && !is_whole("no", false) && !is_whole("yes", true));
+    }
 
     #[test]
     fn only_a_domain_that_needs_the_log_is_refused_without_it() {

@@ -146,6 +146,7 @@ impl Scratch {
         let read =
             |command| log.ask(Command::Sync, 0..0).and_then(|_| log.ask(command, ram.clone()));
         log.ask(Command::Start, 0..0)?;
+        log.ask(Command::Drain, 0..0)?;
         read(Command::Take)?;
         // Again and again, since a log that has been cleared must show the next write.
         for command in [Command::Take, Command::Peek, Command::Take, Command::Take] {

@@ -34,6 +34,8 @@ pub enum Command {
     Sync,
     Peek,
     Take,
+    /// From now on, a pause waits for the requests of vhost-user disks and file systems.
+    Drain,
 }
 
 /// Why QEMU's dirty log gave no answer.
