@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 use decant_api::MigrationEngine;
 use decant_api::disks::{Expected, Finding, Image};
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
 use decant_vmm::disks::{Marks, find_image, hash_ahead, is_unlocked, verify};
 use decant_vmm::storage::Storage;
 
 use super::flattening::flatten;
 use super::{Chooser, DiskPlan, Handling, Located, Purpose, Wishes};
 use crate::Libvirt;
+use crate::carrier::backends::Backends;
 use crate::inventory::open_images::recorded_files;
 use crate::inventory::users::check_no_writer;
 use crate::ledger::Place;
@@ -24,7 +25,7 @@ use crate::storage::marking::{
     list_bitmaps,
 };
 use crate::storage::network::source::redirect;
-use crate::storage::text;
+use crate::storage::{shares, text};
 
 /// Asks the destination what it has at the paths of some images. Only the proxy's source can.
 pub type Examiner<'a> = &'a dyn Fn(Vec<Image>) -> Result<Vec<Finding>, String>;
@@ -52,6 +53,8 @@ impl Libvirt {
         let plan = &self.plan(&facts, wishes).map_err(text)?;
         plan.refusal.clone().map_or(Ok(()), Err)?;
         check_no_sharer(plan, libvirt, domain).map_err(text)??;
+        Backends::query(libvirt, domain, &DomainXml::parse(&facts.xml).map_err(text)?)
+            .map_err(text)?;
         let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
         marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
         let mut disks = facts.live.iter();
@@ -60,6 +63,7 @@ impl Libvirt {
         if wishes.destination_xml.is_some() {
             redirect(marked.iter_mut().map(|marked| &mut marked.image), &facts.sent);
         }
+        marked.extend(self.mark_shares(&marks, &facts, wishes.destination_xml)?);
         let defined = facts.arriving_definition(wishes.definition).map_err(text)?;
         let mut is_flattened = false;
         match (plan.chooser, ask) {
@@ -182,7 +186,7 @@ fn is_settled(
             };
             return Ok(false);
         }
-        Some(why) if image.only_defined => return Err(format!("in its definition, {why}")),
+        Some(why) if image.only_defined => return Err(shares::explain(image, &why)),
         Some(why) => {
             let Expected::Identical { contents: contents @ None, .. } = &mut image.expected else {
                 return Err(why);

@@ -50,7 +50,7 @@ impl Libvirt {
         }
     }
 
-    fn is_vouched(&self, address: &str) -> bool {
+    pub(crate) fn is_vouched(&self, address: &str) -> bool {
         let fits =
             |it: &String| it.strip_suffix('*').map_or(it == address, |it| address.starts_with(it));
         self.vouched_servers.iter().any(fits)

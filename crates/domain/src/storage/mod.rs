@@ -19,6 +19,7 @@ pub(crate) mod nbd_server;
 pub(crate) mod network;
 pub(crate) mod proven_files;
 pub(crate) mod seed;
+pub(crate) mod shares;
 pub(crate) mod writer_watch;
 
 pub(crate) fn text(error: impl ToString) -> String {

@@ -70,6 +70,8 @@ pub struct Demands {
     network_devices: BTreeSet<String>,
     networks: BTreeSet<String>,
     disks: Vec<Disk>,
+    /// The directories that it has by virtiofs.
+    shares: Vec<PathBuf>,
 }
 
 impl Demands {
@@ -85,6 +87,7 @@ impl Demands {
             network_devices: devices.map(String::from).collect(),
             networks: xml.libvirt_networks().map(String::from).collect(),
             disks: xml.disks(),
+            shares: xml.served_directories().map(PathBuf::from).collect(),
         }
     }
 }
@@ -190,7 +193,7 @@ impl FactFinder {
             }
             needs.add(vm, TraitKind::NetworkDevice, &demands.network_devices.clone().into());
             needs.add(vm, TraitKind::Network, &demands.networks.clone().into());
-            copied.extend(add_directories(&mut needs, settings, libvirt, vm, &demands.disks));
+            copied.extend(add_directories(&mut needs, settings, libvirt, vm, demands));
         }
         let measured = self.gauge.measure(&settings.local_directories, copied);
         let (free_disk, disks) = measured.unwrap_or_default();
@@ -264,7 +267,7 @@ fn add_directories(
     settings: &Libvirt,
     libvirt: &mut Connection,
     vm: &str,
-    disks: &[Disk],
+    Demands { disks, shares, .. }: &Demands,
 ) -> Vec<LocalDisk> {
     let holder = |directories: &[PathBuf], path: &Path| {
         Some(directories.iter().filter(|it| path.starts_with(it)).max()?.display().to_string())
@@ -279,6 +282,7 @@ fn add_directories(
             copied.push(LocalDisk { vm: vm.into(), directory, path });
         }
     }
+    shared.extend(shares.iter().filter_map(|share| holder(&settings.directories, share)));
     needs.add(vm, TraitKind::SharedDirectory, &shared.into());
     needs.add(vm, TraitKind::LocalDirectory, &local.into());
     copied

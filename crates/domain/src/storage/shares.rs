@@ -1,0 +1,128 @@
+//! Proves the shared storage that a domain writes to, and that is no disk: virtiofs shares, and UEFI variables.
+//!
+//! A destination that has not mounted such storage has an empty directory in its place, which would take the
+//! guest's writes. So the source puts a marker in each share, which the destination must find. That marker
+//! goes as an image of its own, which no QEMU opens.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use decant_api::disks::{Expected, Image, marker_path};
+use decant_libvirt::DomainXml;
+use decant_vmm::disks::{Marks, is_within};
+use rustix::fs::FileType;
+
+use super::marking::Marked;
+use super::text;
+use crate::Libvirt;
+use crate::carrier::backends::servers::{mounts_of, with_mounts_below};
+use crate::plan::Handling;
+use crate::plan::facts::Facts;
+
+/// How many entries of a share are searched for a file to lock.
+const MAX_ENTRIES: usize = 1000;
+
+impl Libvirt {
+    /// Marks that storage, for a destination that gets the XML `sent`, or else the domain's own.
+    pub(crate) fn mark_shares(
+        &self,
+        marks: &Marks,
+        facts: &Facts,
+        sent: Option<&str>,
+    ) -> Result<Vec<Marked>, String> {
+        let live = DomainXml::parse(&facts.xml).map_err(text)?;
+        let sent = DomainXml::parse(sent.unwrap_or(&facts.xml)).map_err(text)?;
+        let definition = facts.definition.as_deref().map(DomainXml::parse).transpose();
+        let definition = definition.map_err(text)?;
+        let mut shares =
+            BTreeSet::from_iter(live.served_directories().zip(sent.served_directories()));
+        let defined = definition.iter().flat_map(DomainXml::served_directories);
+        shares.extend(defined.map(|share| (share, share)));
+        shares.retain(|(here, _)| !self.is_vouched(here));
+
+        let mut marked = Vec::new();
+        for (here, there) in shares {
+            let failed =
+                |error| format!("its share `{here}` cannot be proven to be shared: {error}");
+            for (name, expected) in mark_share(marks, here.as_ref()).map_err(failed)? {
+                marked.push(unopened(
+                    Path::new(here).join(&name),
+                    Path::new(there).join(name),
+                    expected,
+                ));
+            }
+        }
+        let (own, theirs) = (variables_of(&live), variables_of(&sent));
+        for path in own.intersection(&theirs).filter(|path| is_within(path, &self.directories)) {
+            let expected = marks.add_unopened(path, false)?;
+            marked.extend(expected.map(|expected| unopened(path.clone(), path.clone(), expected)));
+        }
+        Ok(marked)
+    }
+}
+
+/// On a destination: words the failed proof of an image that its QEMU is not expected to open.
+pub(crate) fn explain(image: &Image, why: &str) -> String {
+    match (&image.expected, image.path.parent()) {
+        (Expected::Marked { marker, .. }, Some(share))
+            if marker_path(&image.path, *marker) == image.path =>
+        {
+            format!(
+                "`{}` is not the directory that the guest has by virtiofs on its source; mount \
+                 the same storage there ({why})",
+                share.display()
+            )
+        }
+        _ => format!("in its definition, {why}"),
+    }
+}
+
+fn variables_of(xml: &DomainXml<'_>) -> BTreeSet<PathBuf> {
+    let flash = xml.writable_flash().into_iter().filter_map(|chip| chip.path);
+    flash.chain(xml.variable_store()).collect()
+}
+
+fn unopened(path: PathBuf, there: PathBuf, expected: Expected) -> Marked {
+    let image = Image { only_defined: true, ..Image::new(there, expected) };
+    Marked { image, path, handling: Handling::Shared }
+}
+
+/// What a destination must find for each mount of a share, by its path in that share.
+fn mark_share(marks: &Marks, share: &Path) -> io::Result<Vec<(PathBuf, Expected)>> {
+    let real = marks.storage.real_path(marks.storage.find(share)?)?;
+    let mark = |mount: PathBuf| {
+        let (path, expected) = mark_mount(marks, &mount)?;
+        Ok((path.strip_prefix(&real).map_err(io::Error::other)?.into(), expected))
+    };
+    with_mounts_below(&real, &mounts_of("self")?).into_iter().map(mark).collect()
+}
+
+/// Where no marker can be made, one of the files stands for its directory, and is proven as a disk is.
+fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
+    let (storage, marker) = (&marks.storage, rand::random());
+    let (directory, path) = (storage.find(mount)?, marker_path(&mount.join("file"), marker));
+    let file = match storage.stat(directory)?.kind {
+        FileType::Directory => match storage.mark(directory, &path) {
+            Ok(_) => {
+                let name = path.file_name().unwrap_or_default().to_string_lossy().into();
+                return Ok((path, Expected::Marked { name, marker, lock: None, bytes: Some(0) }));
+            }
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+            Err(_) => {
+                let mut entries = fs::read_dir(mount)?.flatten().take(MAX_ENTRIES);
+                let file = entries.find(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
+                file.map(|entry| entry.path())
+            }
+        },
+        _ => Some(mount.into()),
+    };
+    let expected = file.as_ref().map(|file| marks.add_unopened(file, false)).transpose();
+    file.zip(expected.map_err(io::Error::other)?.flatten()).ok_or_else(|| {
+        io::Error::other(format!(
+            "{} has no file, and this host can make none there; put one there, or if every host \
+             mounts it, list the share in `vouched_servers`",
+            mount.display()
+        ))
+    })
+}
