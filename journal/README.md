@@ -696,3 +696,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A thin disk's copy took many times the space that it had booked](bug-copy-swells.md).
 - [Copying a `copy_on_read` overlay filled its source](bug-copy-on-read-fills-the-source.md).
 - [A blank volume of another size was found only once it had been filled](bug-place-of-another-size.md).
+- [R7-PG1](bug-new-slot-ends-the-backends-log.md). Once virtio-mem added a slot in precopy, a backend's writes were missed.
+- [R7-PG2](bug-packed-disk-loses-requests.md). A vhost-user disk with `packed='on'` lost requests.
+- [R7-PG3](bug-pause-kills-a-busy-backend.md). A move killed a vhost-user disk that had several requests in flight.
+- [R7-PG4](bug-suspended-guest-loses-its-request.md). QEMU's stream lost the request of a guest that was suspended just before.
+- [R7-DR3](bug-backend-cache-stays-behind.md). A guest read older data from a vhost-user disk after its move.
+- [R7-FD2](bug-share-is-not-mounted.md). A guest with virtiofs moved to a host that had not mounted its share.
