@@ -15,6 +15,8 @@ Any QEMU also drains all requests then, and the mirror had 16 MiB in flight.
 | A sweep | Leaves the server until the tenant's job has ended. The next survey tries again. |
 | A copy ahead | Holds no job of libvirt's, so a tenant's job can start just after that question. Before QEMU 10.1, a disk with an I/O thread is therefore not copied ahead. |
 
+Guests on a slow link then still stood for up to 7 s. Their writes were waiting for their copies, while an older move kept theirs off the link. Such a move now goes ahead of others, as a suspended guest's does.
+
 An export on a filter node of decant's own was considered. That node must go in the end too, by the same path.
 
 **Cost.** Under QEMU 8.2.3 to 10.0, such a disk is copied in its move, and not ahead of it.

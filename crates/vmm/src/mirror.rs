@@ -21,6 +21,8 @@ pub struct MirrorFigures {
     pub remaining: u64,
     /// Whether that is little enough for the guest to be paused.
     pub is_in_step: bool,
+    /// Whether each of the guest's writes waits for its copy. That lasts until the move ends.
+    pub blocks_writes: bool,
 }
 
 /// The source's end. [`Vmm::save`](crate::Vmm::save) completes the copies, and fails unless they are

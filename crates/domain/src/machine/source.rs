@@ -715,6 +715,9 @@ impl Attempt<'_> {
             }
         }
         if self.ledger.pause == Pause::None {
+            if self.job == Job::Open {
+                self.clear_mirror_early()?;
+            }
             if self.is_suspended_under_job()? {
                 self.note_suspend()?;
             }
@@ -775,6 +778,7 @@ impl Attempt<'_> {
             self.note_logged_suspend()?;
             self.call(Call::LogStops(false))?;
         }
+        self.clear_mirror_early()?;
         self.call(Call::AllowResume)?;
         if !has_guard_resumed {
             self.end_job_and_resume()?;
@@ -789,6 +793,15 @@ impl Attempt<'_> {
         }
         // The destination announced the guest's addresses as soon as it had loaded the state.
         self.calls([Call::Record(Entry::Suspended(false)), Call::Announce, Call::ClearMirror])
+    }
+
+    /// A tenant's call that waits for the job must not meet the mirror, nor a resume one that is just ending. The
+    /// guest goes on even if this fails, and the mirror is then cleared later.
+    fn clear_mirror_early(&mut self) -> Flow {
+        if !self.ledger.is_streamed {
+            _ = catch(self.call(Call::ClearMirror))?;
+        }
+        Ok(())
     }
 
     fn end_job_and_resume(&mut self) -> Flow {

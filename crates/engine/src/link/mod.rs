@@ -275,7 +275,8 @@ impl Flow {
         self.with(|scheduler, _| scheduler.set_converging(self.id, is_converging));
     }
 
-    /// Records that the guest is paused until its precopy ends. It goes ahead of those that run.
+    /// Records that the guest is paused, or waits for its writes to be sent, until its precopy ends.
+    /// It goes ahead of those that run.
     pub fn set_suspended(&self) {
         self.with(|scheduler, _| scheduler.set_suspended(self.id));
     }

@@ -97,7 +97,7 @@ struct Flow {
     is_converging: bool,
     /// Other paths have taken much of this flow's rate while it was converging.
     was_crowded: bool,
-    /// The flow's guest is paused until its precopy ends.
+    /// The flow's guest is paused, or waits for its writes to be sent, until its precopy ends.
     is_suspended: bool,
     /// The flow's guest waits for pages, or is about to.
     is_urgent: bool,

@@ -61,7 +61,7 @@ impl Mirror {
     /// Waits for that, and shows meanwhile what is left. `ram_bytes` will follow it.
     pub fn catch_up(&self, outbox: &Outbox, ram_bytes: u64) -> Result<(), Error> {
         while !outbox.is_closed() {
-            let MirrorFigures { remaining, is_in_step } = self.latest.lock().clone()?;
+            let MirrorFigures { remaining, is_in_step, .. } = self.latest.lock().clone()?;
             self.dialer.this.stats(|stats| stats.remaining_bytes = ram_bytes + remaining);
             if is_in_step {
                 return Ok(());
@@ -85,6 +85,10 @@ fn poll(dialer: &Dialer, mirror: &dyn DiskMirror) -> Result<MirrorFigures, decan
         })
         .and_then(|figures| {
             this.set_remaining_disk_bytes(figures.remaining);
+            // Such a guest stands still for as long as another move keeps this one off the link.
+            if figures.blocks_writes {
+                flow.set_suspended();
+            }
             // QEMU takes a write that was answered early for copied, and the pause would wait for it.
             let silence = figures.is_in_step.then(|| dialer.unanswered_writes()).transpose();
             let silence =

@@ -87,6 +87,8 @@ pub struct Starter {
     pub relay: Arc<dyn Relay>,
     /// Of each disk.
     pub aliases: Vec<String>,
+    /// Whether an I/O thread serves any of them.
+    pub has_io_thread: bool,
     /// What the link gives the move, in bytes a second, if that is known.
     pub rate: Option<u64>,
     /// The largest of the copies' clusters, if all are known.
@@ -112,12 +114,15 @@ impl Starter {
         let rate = self.rate.map(|rate| rate / sources.len() as u64);
         let mut jobs = Jobs(&mut self.monitor, &self.domain);
         let mut start = || {
+            let on_error = on_error(jobs.version()?, self.has_io_thread);
             // The nodes come first, since adding one may wait for the requests of a job.
             for (index, (alias, (_, manner))) in self.aliases.iter().zip(sources).enumerate() {
                 jobs.add_node((index, alias), *manner, sockets.path(Service::Nbd))?;
             }
             let mut all = sources.iter().enumerate();
-            all.try_for_each(|(index, (node, manner))| jobs.start((index, node), *manner, rate))
+            all.try_for_each(|(index, (node, manner))| {
+                jobs.start((index, node), *manner, rate, on_error)
+            })
         };
         start().map_err(|error| explain(&error))
     }
@@ -165,11 +170,11 @@ impl Jobs<'_> {
         (index, node): (usize, &str),
         manner: Manner,
         rate: Option<u64>,
+        on_error: &str,
     ) -> Result<(), Error> {
         let buffer_bytes = buffer_bytes(rate);
         // With one chunk in flight, small ones would make a long RTT worse.
         let chunk_bytes = manner.seeded_chunk_bytes.filter(|_| buffer_bytes > CHUNK_BYTES);
-        let on_error = on_error(self.version()?);
         let job = json!({
             "job-id": name(index),
             "device": node,
@@ -247,10 +252,12 @@ fn buffer_bytes(rate: Option<u64>) -> u64 {
     if rate.is_some_and(|it| it < FULL_BUFFER_RATE) { CHUNK_BYTES } else { FULL_BUFFER_BYTES }
 }
 
-/// What a job does at an error. If one ends just as an older QEMU pauses its guest, that keeps the job's filter
-/// for good, and can start no other. So there none ends unasked. See `journal/bug-lk1-mirror-ends-in-a-pause.md`.
-fn on_error(version: Version) -> &'static str {
-    if version < (9, 0, 0) { "stop" } else { "report" }
+/// What a job does at an error. A pause waits for the job's requests, so one that fails ends just then. An older
+/// QEMU then keeps the job's filter for good, and any QEMU aborts if it is taking the disk from an I/O thread. So
+/// there no job ends unasked. See `journal/bug-lk1-mirror-ends-in-a-pause.md` and
+/// `journal/bug-failing-mirror-aborts-a-pause.md`.
+fn on_error(version: Version, has_io_thread: bool) -> &'static str {
+    if version < (9, 0, 0) || has_io_thread { "stop" } else { "report" }
 }
 
 /// Whether an entry of QEMU's `query-block` is that of the disk with this alias.

@@ -162,6 +162,11 @@ impl Machine {
         self.failure.is_none() && !self.in_step_for.is_zero()
     }
 
+    /// Whether each of the guest's writes waits for its copy.
+    pub fn blocks_writes(&self) -> bool {
+        self.writes == Writes::Blocked
+    }
+
     /// Whether the destination has all that the guest has written, and has flushed it.
     pub fn is_whole(&self) -> bool {
         self.phase == Phase::Whole
@@ -325,6 +330,7 @@ mod tests {
                 Some(Command::BlockWrites) => machine.on_unblockable(),
                 other => assert_eq!(other, None),
             }
+            assert_eq!(machine.blocks_writes(), is_blocked);
             if machine.is_in_step() {
                 return Ok(Some(is_blocked));
             }

@@ -39,6 +39,7 @@ use self::machine::{Command, MAX_GAP, Machine};
 use self::other_writers::OtherWriters;
 use self::seeded::{Outcome, Seeder};
 use crate::copy::DomainCopy;
+use crate::storage::copies::estimate::check_whole_read;
 use crate::storage::images::bitmaps::{self, Bitmap};
 use crate::storage::kept::recordings;
 use crate::storage::seed::error::SeedError;
@@ -169,6 +170,7 @@ impl Mirror {
             qemu: qemu.try_clone().map_err(|it| failed(&it))?,
             relay: relay.clone(),
             aliases: self.disks.iter().map(|disk| disk.alias.clone()).collect(),
+            has_io_thread: self.disks.iter().any(|disk| disk.io_thread.is_some()),
             rate,
             cluster_bytes: (awaited.values())
                 .try_fold(1, |largest: u64, copy| Some(largest.max(copy.cluster_bytes?))),
@@ -196,8 +198,13 @@ impl Mirror {
             // An overlay that awaits a seed may have been laid out.
             let awaited = &awaited[&disk.target];
             let has_base = awaited.lies_on_base_of(disk) && awaited.seed.is_none();
-            let node = starter.jobs().node_of(&disk.alias)?;
-            Ok((node, Manner::choose(version, &disk.format, has_base)))
+            let manner = Manner::choose(version, &disk.format, has_base);
+            if let Some(image) = disk.image.as_ref().filter(|_| !manner.is_top_only)
+                && let Some(path) = starter.monitor.path_of(image)?
+            {
+                check_whole_read((disk, &path)).map_err(decant_libvirt::Error::Monitor)?;
+            }
+            Ok((starter.jobs().node_of(&disk.alias)?, manner))
         };
         let sources: Result<Vec<_>, _> = self.disks.iter().map(source).collect();
         starter
@@ -375,9 +382,10 @@ impl Running {
             if self.machine.is_whole() {
                 std::thread::sleep(Duration::from_secs(10));
             }
-            return Ok(MirrorFigures { remaining, is_in_step: false });
+            return Ok(MirrorFigures { remaining, ..Default::default() });
         }
-        Ok(MirrorFigures { remaining, is_in_step: self.machine.is_in_step() })
+        let (is_in_step, blocks_writes) = (self.machine.is_in_step(), self.machine.blocks_writes());
+        Ok(MirrorFigures { remaining, is_in_step, blocks_writes })
     }
 }
 

@@ -60,7 +60,7 @@ impl Seeder {
             Some(_) if self.stalled_for >= BULK_STALL_TIMEOUT => {
                 Err(SeedError::Mirror(Failure::Stalled(BULK_STALL_TIMEOUT).to_string()))
             }
-            Some(_) => Ok(Outcome::Seeding(MirrorFigures { remaining, is_in_step: false })),
+            Some(_) => Ok(Outcome::Seeding(MirrorFigures { remaining, ..Default::default() })),
         }
     }
 }
