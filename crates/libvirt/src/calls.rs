@@ -38,6 +38,7 @@ const GET_MAX_DOWNTIME: Procedure = Procedure::remote(387);
 const CREATE_CHECKPOINT: Procedure = Procedure::remote(411);
 const GET_CHECKPOINT_XML: Procedure = Procedure::remote(412);
 const LIST_CHECKPOINTS: Procedure = Procedure::remote(413);
+const DELETE_CHECKPOINT: Procedure = Procedure::remote(417);
 const ASSOCIATE_DESCRIPTORS: Procedure = Procedure::remote(443);
 const MONITOR_COMMAND: Procedure = Procedure::qemu(1);
 
@@ -239,17 +240,33 @@ impl Connection {
 
     /// The XML of each of the domain's checkpoints, parents first, without its copy of the domain's.
     pub fn checkpoints(&mut self, domain: &Domain) -> Result<Vec<String>, Error> {
-        const TOPOLOGICAL: u32 = 2;
         const NO_DOMAIN: u32 = 2;
-        let reply = self.call(LIST_CHECKPOINTS, domain.encode().u32(1).u32(TOPOLOGICAL))?;
-        let names =
-            Decoder::new(&reply).array(|from| Ok((from.string()?, Domain::decode(from)?)))?;
-        let describe = |(name, _): (String, _)| {
-            let checkpoint = Encoder::default().bytes(name).fixed(&domain.encode().finish());
+        let all = self.list_checkpoints(domain)?;
+        let describe = |checkpoint: Encoder| {
             let reply = self.call(GET_CHECKPOINT_XML, checkpoint.u32(NO_DOMAIN))?;
             Ok(Decoder::new(&reply).string()?)
         };
-        names.into_iter().map(describe).collect()
+        all.into_iter().map(describe).collect()
+    }
+
+    /// Removes libvirt's record of each of the domain's checkpoints, and touches no disk.
+    pub fn forget_checkpoints(&mut self, domain: &Domain) -> Result<(), Error> {
+        const METADATA_ONLY: u32 = 2;
+        self.list_checkpoints(domain)?.into_iter().rev().try_for_each(|checkpoint| {
+            self.call(DELETE_CHECKPOINT, checkpoint.u32(METADATA_ONLY)).map(drop)
+        })
+    }
+
+    /// Each checkpoint as a call's first argument, parents first.
+    fn list_checkpoints(&mut self, domain: &Domain) -> Result<Vec<Encoder>, Error> {
+        const TOPOLOGICAL: u32 = 2;
+        let reply = self.call(LIST_CHECKPOINTS, domain.encode().u32(1).u32(TOPOLOGICAL))?;
+        let names =
+            Decoder::new(&reply).array(|from| Ok((from.string()?, Domain::decode(from)?)))?;
+        let encode = |(name, _): (String, _)| {
+            Encoder::default().bytes(name).fixed(&domain.encode().finish())
+        };
+        Ok(names.into_iter().map(encode).collect())
     }
 
     /// Adds or replaces libvirt's record of a checkpoint whose bitmaps are in the disks already.

@@ -20,6 +20,16 @@ pub(crate) fn enter_departure(domain: &Domain, mut leaving: Leaving) -> io::Resu
     away::unmark(domain.uuid)
 }
 
+/// Keeps the source from starting the domain, from its pause on.
+pub(crate) fn enter_pause(domain: &Domain) -> io::Result<()> {
+    start_blocker::raise_synced(domain)?;
+    // A managed save image may be in the blocker's place.
+    if !start_blocker::is_up(domain) {
+        away::mark(domain.uuid)?;
+    }
+    ledger::append(domain, Entry::Pausing)
+}
+
 /// For an entry that could otherwise drop a departure whose disks a pass is renaming.
 pub(crate) fn append_between_passes(domain: &Domain, entry: Entry) -> io::Result<()> {
     let _pass = PASSES.lock(domain.uuid);
@@ -47,6 +57,9 @@ impl Entered {
         let state = state_copies::yet_to_be_made(libvirt, xml)?;
         let this =
             Self { _claim: Claim::new(domain.uuid), is_lasting: is_defined || !state.is_empty() };
+        if is_defined {
+            forget_old_checkpoints(libvirt, domain).map_err(io::Error::other)?;
+        }
         outcomes::forget(attempt.id)?;
         let arriving = Arriving {
             id: attempt.id,
@@ -66,4 +79,14 @@ impl Entered {
         start_blocker::raise(domain)?;
         if self.is_lasting { start_blocker::sync() } else { Ok(()) }
     }
+}
+
+/// A definition from an earlier stay may list checkpoints that have been deleted since. The guest brings its own.
+fn forget_old_checkpoints(libvirt: &Libvirt, domain: &Domain) -> Result<(), decant_libvirt::Error> {
+    let mut connection = libvirt.connect()?;
+    // Prepare refuses a namesake's definition, and a domain that is active.
+    if connection.is_persistent(domain)? && !connection.is_active(domain)? {
+        connection.forget_checkpoints(domain)?;
+    }
+    Ok(())
 }

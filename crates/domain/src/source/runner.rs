@@ -19,7 +19,7 @@ use crate::ledger;
 use crate::machine::source::{self as machine, Answer, Call, Entry, Facts, Goal, Next, Question};
 use crate::machine::source::{Refusal, Status};
 use crate::record::{Pause, Record, Side};
-use crate::recovery::notes::append_between_passes;
+use crate::recovery::notes::{append_between_passes, enter_pause};
 use crate::storage::images::activation;
 use crate::storage::images::bitmap_storage::{spares, store_again};
 use crate::storage::images::unlocked::has_reloaded_bitmaps;
@@ -331,10 +331,7 @@ impl Caller for Runner<'_> {
                 definition::put_aside_autostart_once(domain)?;
                 copy.autostart.then(|| definition::remove_autostart_link(domain)).transpose()?;
             }
-            Call::BlockStart => {
-                start_blocker::raise_synced(domain)?;
-                ledger::append(domain, ledger::Entry::Pausing)?
-            }
+            Call::BlockStart => enter_pause(domain)?,
             Call::BlockResume { is_late: false } => {
                 resume_blocker::raise(self.connection()?, domain)?
             }
