@@ -79,6 +79,8 @@ enum Newest {
 pub struct Trial {
     fault: Fault,
     step: String,
+    /// Whether that step follows the commit.
+    is_committed: bool,
     /// The migration's status in Nova.
     migration: String,
     /// The server's.
@@ -281,6 +283,10 @@ impl<'a> Writer<'a> {
         Ok(Trial {
             fault,
             step: format!("{:?}", self.step),
+            is_committed: matches!(
+                self.step,
+                Point::BeforeResume | Point::Postcopy | Point::BeforeConfirm
+            ),
             migration: moving.status()?,
             status: record.status,
             host: side(&record.host),
@@ -293,7 +299,7 @@ impl<'a> Writer<'a> {
 
 impl Trial {
     /// Nova's record must name the newest disk, and no copy may run elsewhere. A fault that ends no QEMU must
-    /// leave the guest running. If the source's nova-compute has died, nobody writes a record, so then the
+    /// leave the guest running. If the source's nova-compute has died after the commit, nobody writes a record, so then the
     /// newest disk need only be kept.
     pub fn is_right(&self) -> bool {
         let must_run =
@@ -304,7 +310,7 @@ impl Trial {
             _ => false,
         };
         match self.fault {
-            Fault::SourceHost => self.newest != Newest::Nowhere,
+            Fault::SourceHost if self.is_committed => self.newest != Newest::Nowhere,
             _ => self.newest == Newest::RecordedHost && is_in_place,
         }
     }
@@ -312,7 +318,7 @@ impl Trial {
 
 impl fmt::Display for Trial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { fault, step, migration, status, host, copies, confirmed, newest } = self;
+        let Self { fault, step, migration, status, host, copies, confirmed, newest, .. } = self;
         write!(
             f,
             "{fault:?} at {step}: Nova says {migration}, {status} on the {host}; write {confirmed} \

@@ -5,6 +5,7 @@
 //! page. So the call stays open until the destination's word, or an operator's. [`judge`] decides, with no I/O.
 //! See `journal/what-the-proxy-tells-nova.md`.
 
+use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 
 use decant_api::agent::{Arrival, Resolve};
@@ -41,8 +42,10 @@ struct Facts {
     has_resumed: bool,
     /// What an operator or a controller has done with the source's copy.
     verdict: Option<Kind>,
-    /// Whether the source's copy is being resumed.
+    /// Whether the source's copy is being resumed, and the verdict is yet to be kept.
     is_resuming: bool,
+    /// Whether an operator has started the domain on the source anew.
+    is_restarted: bool,
 }
 
 /// `ask` gives the destination's word, if that host answers. It is called only if the facts do not decide.
@@ -52,6 +55,8 @@ fn judge(facts: Facts, ask: impl FnOnce() -> Option<Arrival>) -> Answer {
     match (facts.outcome, facts.verdict) {
         (VmOutcome::Stayed, _) | (_, Some(Kind::Resumed)) => return Failed(Source),
         (VmOutcome::Lost, _) if !facts.has_paused => return Failed(Source),
+        // Each host may now have writes that the other lacks.
+        _ if facts.is_restarted => return Failed(Unknown),
         // After the commit, a source learns of a loss only from the destination.
         (VmOutcome::Lost, _) if facts.has_resumed => return Failed(Destination),
         _ if facts.is_resuming => return NotYet,
@@ -80,37 +85,39 @@ impl Agent {
             };
             peers.arrival(destination, &address.ip().to_string(), *id).ok()
         };
-        let copy = || {
-            let entry = self.fresh_host().inventory.entries.get(vm).cloned();
-            entry.filter(|entry| entry.attempt == Some(*id))
+        let entry = || self.fresh_host().inventory.entries.get(vm).cloned();
+        let copy = || entry().filter(|entry| entry.attempt == Some(*id));
+        let facts = || {
+            // The copy is read first, since a verdict is kept before the copy's entry changes.
+            let state = copy().map(|entry| entry.state);
+            let kept = outcomes::all().into_iter().find(|kept| kept.id == *id);
+            Facts {
+                outcome: failure.vm_outcome,
+                has_paused: migration.has_paused(),
+                has_resumed: migration.has_resumed(),
+                // On a full disk a resume may have left no verdict.
+                verdict: (state == Some(CopyState::Running))
+                    .then_some(Kind::Resumed)
+                    .or(kept.map(|kept| kept.kind)),
+                is_resuming: state == Some(CopyState::Resuming),
+                is_restarted: entry()
+                    .is_some_and(|entry| entry.attempt != Some(*id) && !entry.has_failed()),
+            }
         };
-        // The copy is read first, since a verdict is kept before the copy's entry changes.
-        let is_resuming = copy().is_some_and(|entry| entry.state == CopyState::Resuming);
-        let facts = Facts {
-            outcome: failure.vm_outcome,
-            has_paused: migration.has_paused(),
-            has_resumed: migration.has_resumed(),
-            verdict: outcomes::all().into_iter().find(|kept| kept.id == *id).map(|kept| kept.kind),
-            is_resuming,
-        };
-        let answer = judge(facts, ask);
+        // An operator may act while the destination is asked, so its word is judged by the facts after that.
+        let word = LazyCell::new(ask);
+        judge(facts(), || *word);
+        let answer = judge(facts(), || *word);
         if !matches!(answer, Answer::Moved | Answer::Failed(Whereabouts::Destination)) {
             return answer;
         }
         let is_elsewhere = answer == Answer::Moved;
-        match copy().filter(|entry| !entry.has_failed()) {
-            // An operator has resumed it while the destination was asked.
-            Some(entry) if entry.state == CopyState::Running => {
-                return Answer::Failed(Whereabouts::Source);
+        if let Some(entry) = copy().filter(|entry| !entry.has_failed()) {
+            let discard = Resolve { epoch: entry.epoch, resume: false, is_elsewhere };
+            if let Err(error) = self.resolve(vm, discard) {
+                tracing::warn!(vm, %error, "cannot end the copy of a guest that has left");
+                return Answer::NotYet;
             }
-            Some(entry) => {
-                let discard = Resolve { epoch: entry.epoch, resume: false, is_elsewhere };
-                if let Err(error) = self.resolve(vm, discard) {
-                    tracing::warn!(vm, %error, "cannot end the copy of a guest that has left");
-                    return Answer::NotYet;
-                }
-            }
-            None => {}
         }
         if is_elsewhere {
             await_tidied(*id);
@@ -148,6 +155,7 @@ mod tests {
         has_resumed: false,
         verdict: None,
         is_resuming: false,
+        is_restarted: false,
     };
 
     #[test]
