@@ -341,5 +341,5 @@ async fn stop_waiting(access: Access, Path(id): Path<MigrationId>) -> Reply<Migr
 }
 
 async fn postcopy(access: Access, Path(id): Path<MigrationId>) -> Reply<Migration> {
-    access.run(move |agent| agent.steer(id, |it| it.start_postcopy())).await
+    access.run(move |agent| agent.force_postcopy(id)).await
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use decant_api::agent::{Accepted, Attempt, IncomingDomain, Outgoing};
 use decant_api::proxy::{Copies, Order};
-use decant_api::{MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
+use decant_api::{Migration, MigrationEngine, MigrationId, Parameters, Postcopy, Problem};
 use decant_domain::{Description, Libvirt, Orderer, Request};
 use decant_http::AgentClient;
 use decant_libvirt::{Domain, DomainXml, PauseReason, State, XmlView};
@@ -25,6 +25,9 @@ use crate::peers::{Destination, PeerError, Peers};
 
 /// How long a destination that may be preparing is asked for its answer.
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long a busy host may take to list a domain that libvirt runs.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How much longer than the destination the source waits in postcopy, before an operator may resolve
 /// its copy.
@@ -86,15 +89,43 @@ impl Agent {
         }
     }
 
+    /// Starts postcopy for an operator. A cloud that has not allowed it would leave the guest without its network.
+    pub fn force_postcopy(&self, id: MigrationId) -> Result<Migration, Problem> {
+        self.steer(id, |moving| {
+            let Migration { source, parameters, .. } = moving.migration();
+            let is_callers = source == self.config.name && self.proxied_libvirt().is_ok();
+            if is_callers && parameters.postcopy == Postcopy::Never {
+                return Err(invalid(
+                    "the proxy's caller has not allowed postcopy in this move, or the domain cannot have \
+                     it; force the move through that caller, as by `openstack server migration force complete`",
+                ));
+            }
+            moving.start_postcopy()
+        })
+    }
+
     /// The domain's entry, once that has caught up with a start, a suspend or a resume that its caller has
     /// just made. The move would fail if the entry changed while it is set up.
     fn await_departing(&self, uuid: &str) -> Result<Entry, Problem> {
         let unknown = || RequestError::Unknown(uuid.into());
         let is_here =
             |entry: Option<&Entry>| entry.is_some_and(|entry| entry.state == CopyState::Running);
-        let entry = self.await_entry(uuid, is_here).ok_or_else(unknown)?;
+        let (libvirt, deadline) = (self.libvirt()?, Instant::now() + SCAN_TIMEOUT);
+        let is_active = || {
+            let domain = uuid.parse().map(|uuid| Domain { name: String::new(), uuid });
+            domain.is_ok_and(|domain| {
+                libvirt.connect().and_then(|mut to| to.is_active(&domain)).unwrap_or(false)
+            })
+        };
+        let entry = loop {
+            match self.await_entry(uuid, is_here) {
+                Some(entry) => break entry,
+                None if Instant::now() < deadline && is_active() => {}
+                None => return Err(unknown().into()),
+            }
+        };
         let domain = handle_of(&entry.spec)?;
-        let state = self.libvirt()?.connect().and_then(|mut connection| connection.state(&domain));
+        let state = libvirt.connect().and_then(|mut connection| connection.state(&domain));
         let is_paused = state.map_err(internal)? == State::Paused(PauseReason::User);
         let is_current =
             |entry: Option<&Entry>| entry.is_none_or(|entry| entry.spec.is_paused() == is_paused);
