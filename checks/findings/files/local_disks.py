@@ -119,7 +119,12 @@ class VolumeHost(Host):
         self.sync()
 
     def slow_writes(self, are_slow: bool) -> None:
+        self.path("/run/stalled-writes").unlink(missing_ok=True)
         self.sh(f"{'touch' if are_slow else 'rm -f'} /run/slow-writes")
+
+    def stall_writes(self) -> None:
+        """Lasts until `slow_writes`."""
+        self.path("/run/stalled-writes").touch()
 
     @contextmanager
     def between_passes(self) -> Iterator[None]:

@@ -46,6 +46,7 @@ STORIES: dict[str, Story] = {
     "LostBitmapTrusted": (["qcow2"], [after("offline write", ahead="whole")]),
     "ShrunkDiskTrusted": (["raw"], [after("shrink and grow", ahead="whole")]),
     "OverlapsUnordered": (["raw: cache='none'"], [move(mode="h", mbit=None, has_slow_writes=True)] * 2),
+    "FlushPassesWrites": (["raw: "], [move(mbit=None, ends_in_power_cut=True, stalls_last_writes=True)] * 2),
     "SeedWritesUnderMirror": (["qcow2 with small clusters: discard='unmap'"], [move(mode="h", ahead="whole", linger_s=0.5, ends_in_restart=True)] * 2),
     "LentSeedForgotten": (["raw"], [struck("kill agent", "Prepare", ahead="whole")]),
 }

@@ -67,6 +67,8 @@ class SeededPlan(Plan):
     ends_in_power_cut: bool = False
     # With that, the guest stops writing already as the mirror starts, so that the mirror has nothing to flush.
     rests_early: bool = False
+    # Or the guest's last writes are still on their way to the destination's storage as the mirror flushes.
+    stalls_last_writes: bool = False
     ends_in_restart: bool = False
     # The destination's storage finishes writes out of order.
     has_slow_writes: bool = False
@@ -76,7 +78,8 @@ class SeededPlan(Plan):
     def __str__(self) -> str:
         parts = [f"mode {self.mode}", f"{self.mbit or 'any'} Mbit/s", self.is_paused and "paused", self.wants_postcopy and "postcopy", self.ahead and f"{self.ahead} ahead"]
         parts += [self.before and f"after {self.before}", self.faults and f"{self.faults} at {self.moment}", self.ends_in_power_cut and "then a power cut"]
-        parts += [self.rests_early and "an early rest", self.ends_in_restart and "then a restart", self.has_slow_writes and "slow writes", f"gaps of {self.linger_s} s"]
+        parts += [self.rests_early and "an early rest", self.stalls_last_writes and "a stall"]
+        parts += [self.ends_in_restart and "then a restart", self.has_slow_writes and "slow writes", f"gaps of {self.linger_s} s"]
         return ", ".join(it for it in parts if it)
 
 
@@ -271,6 +274,8 @@ class SeededMove(Move):
             self.reached.set()
             self.struck.wait()
         if procedure == SUSPEND and self.plan.ends_in_power_cut and not self.plan.is_paused:
+            if self.plan.stalls_last_writes:
+                self.destination.stall_writes()
             self.domain.rest()
         if procedure == SUSPEND:
             with self.pause_lock:

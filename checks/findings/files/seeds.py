@@ -48,7 +48,7 @@ def has_lun(kinds: list[str]) -> bool:
 
 def without_power_cuts(plan: SeededPlan) -> SeededPlan:
     faults, before = ([(kind.replace("power cut", "kill agent"), side) for kind, side in drawn] for drawn in (plan.faults, plan.before))
-    return replace(plan, faults=faults, before=before, ends_in_power_cut=False, rests_early=False)
+    return replace(plan, faults=faults, before=before, ends_in_power_cut=False, rests_early=False, stalls_last_writes=False)
 
 
 def share_boot_id(hosts: list[VolumeHost]) -> None:
@@ -82,7 +82,8 @@ def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
             before.append(("another writer", "source"))
         moment, mbit = next(moments) if struck else "the end", rng.choice([200, 400, None])
         drawn = SeededPlan("the engine", rng.random() < 0.08, rng.random() < 0.3, moment, struck, "", "", next(modes), mbit, ahead, before, ends_in_power_cut)
-        drawn.rests_early, drawn.ends_in_restart = ends_in_power_cut and rng.random() < 0.5, is_last or rng.random() < 0.3
+        drawn.rests_early, drawn.stalls_last_writes = rng.choice([(False, False), (ends_in_power_cut, False), (False, ends_in_power_cut)])
+        drawn.ends_in_restart = is_last or rng.random() < 0.3
         drawn.has_slow_writes = rng.random() < 0.25 and not SUITE.startswith("bookworm")
         drawn.linger_s = rng.choice([0.06] * 7 + [0.5])
         return drawn
