@@ -165,18 +165,23 @@ state-soak: build installed-packages trixie+devices
 	shuf -i 1-999999 -n 8 | xargs -P 8 -I {} $(SUDO) env KEEP=target/files-soak sh -c \
 		'log=$$KEEP/{}.log; checks/findings/files/soak.py {} 80 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
 
-# 1,056 moves of local disks, with copies ahead and reuse, on 16 fresh seeds side by side and QEMU 7.2, 10 and 11. About 10 minutes.
+# 1,056 moves of local disks, with copies ahead and retries, on 16 fresh seeds side by side, QEMU 7.2, 10 and 11, ext4 and XFS. About 15 minutes.
 seeds-soak: build installed-packages bookworm trixie+storage trixie-backports
 	$(MAKE) -C guests
 	mkdir -p target/files-soak
 	printf '%s\n' $(foreach each,1 2 3 4,bookworm trixie+storage trixie+storage trixie-backports) | xargs -P 16 -I {} $(SUDO) env SUITE={} KEEP=target/files-soak sh -c \
 		'seed=$$(shuf -i 1-999999 -n 1); log=$$KEEP/$$SUITE-$$seed.log; checks/findings/files/seeds.py $$seed 66 >$$log 2>&1; code=$$?; grep -Hv "^\[" $$log; exit $$code'
 
+ARMED_TEST := cargo test --locked --target-dir target/sabotage --features decant-sabotage/armed
+
 # That soak must catch a planted bug for each rule of a seed, and pass the same moves without it.
+# A later step makes up for two more bugs, so that no guest can see them. Their own tests must fail.
 planted-seeds: sabotage installed-packages trixie
 	$(MAKE) -C guests
 	checks/findings/files/planted.py | xargs -P 6 -I {} $(SUDO) env DECANT_BIN=target/sabotage/debug sh -c \
 		'said=$$(CONTROL=1 checks/findings/files/planted.py {} 2>&1 && checks/findings/files/planted.py {} 2>&1); code=$$?; echo "$$said" | grep -E "is caught|^BUG|^SET-UP"; exit $$code'
+	DECANT_SABOTAGE=ResentZerosLeftOut $(ARMED_TEST) -p decant-protocol --lib what_may_have_landed | grep '^test .* FAILED$$'
+	DECANT_SABOTAGE=SeedNotFlushed $(ARMED_TEST) -p decant-engine --test engine a_failed_write_or_flush | grep '^test .* FAILED$$'
 
 # Installs Debian's OpenStack in a directory (1.7 GB), has it move a server 20 times, and drains its hosts. See docs/openstack-lab.md.
 openstack: build corpus-packages

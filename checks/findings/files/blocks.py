@@ -46,6 +46,8 @@ class Blocks:
         self.unflushed: dict[int, set[int]] = {}
         # QEMU punches a freed cluster out of a qcow2 file before it stores the tables. Until then an encrypted one would read as noise.
         self.frees_to_noise = False
+        # For a write that begins or ends in a new subcluster, QEMU first zeroes its whole range in the file, also where that held data.
+        self.writes_over_zeros = False
 
     def change(self, first: int, values: list[int], is_answered: bool = True) -> None:
         for block, value in enumerate(values, first):
@@ -56,6 +58,8 @@ class Blocks:
                 self.discarded.pop(block, None)
             else:
                 self.in_doubt.setdefault(block, set()).add(value)
+            if self.writes_over_zeros and len(values) > 1:
+                self.unflushed.setdefault(block, set()).add(0)
 
     def discard(self, first: int, count: int) -> None:
         """A device may ignore a discard, and its copy need not, so until its next write the block may read either way."""

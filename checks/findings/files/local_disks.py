@@ -182,6 +182,8 @@ class Disk:
         if "device" in kind:
             self.base, self.base_format = f"{LUNS}/{self.name}-base", "raw"
         self.is_resizable = not self.is_volume and not self.is_encrypted
+        # docs/seeds.md lists what only a move copies.
+        self.can_go_ahead = self.is_resizable and not self.base.startswith(LUNS)
         # Not every disk ends with a whole cluster, or even a whole block. QEMU fails on such a raw file with direct I/O: see odd-size.py.
         may_be_odd = not self.is_volume and (self.format == "qcow2" or "cache='none'" not in self.driver)
         self.size = (rng.randrange(16, 28) << 20) + rng.choice([0, 0, 3 * BLOCK] + [BLOCK + 512] * may_be_odd)

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from domain import IMAGES, digests
 from hosts import DECANT, spawn
 from judge import Violation
-from local_disks import LUNS, Disk
+from local_disks import Disk
 from move import CALLS, SIGHTS, Move, Plan
 from rig import BIN, SUITE, say, sh, wait
 from tenant import SUSPEND
@@ -129,10 +129,12 @@ class SeededMove(Move):
         self.source.is_prepared, self.destination.is_prepared = True, False
         self.sent_before = self.source.sent_bytes()
         is_slow = self.plan.ahead != "whole"
-        turns = self.stop_at_each_command() if self.plan.ahead == "snapshot" else None
+        # A guest that has a snapshot over one of the other disks cannot move meanwhile, or has nothing to copy ahead.
+        disks = [disk for disk in self.domain.local if disk.can_go_ahead]
+        turns = self.stop_at_each_command() if self.plan.ahead == "snapshot" and disks else None
         caller = spawn(f"{DECANT} host drain {self.source.name} --prepare {'--bandwidth 48mbit' * is_slow}")
         if turns:
-            self.snapshot_and_commit(caller, turns)
+            self.snapshot_and_commit(self.rng.choice(disks), caller, turns)
         if self.plan.ahead in ("part", "slow"):
             self.await_share(caller, 0.2)
         else:
@@ -141,8 +143,7 @@ class SeededMove(Move):
         return caller
 
     def await_fresh(self, caller: subprocess.Popen[str]) -> None:
-        # docs/seeds.md lists what only a move copies.
-        can_be_copied = any(not disk.is_volume and not disk.is_encrypted and not disk.base.startswith(LUNS) for disk in self.domain.local)
+        can_be_copied = any(disk.can_go_ahead for disk in self.domain.local)
         can_be_copied &= not self.domain.has_io_thread or SUITE.endswith("backports")
         if not wait(lambda: caller.poll() is not None, 120) or (caller.returncode and can_be_copied):
             caller.kill()
@@ -161,8 +162,8 @@ class SeededMove(Move):
         self.source.on_message = take_turn
         return turns
 
-    def snapshot_and_commit(self, caller: subprocess.Popen[str], turns: queue.Queue[threading.Event]) -> None:
-        disk = self.rng.choice(self.domain.local)
+    def snapshot_and_commit(self, disk: Disk, caller: subprocess.Popen[str], turns: queue.Queue[threading.Event]) -> None:
+        self.kinds.add("a snapshot and a commit in a pass")
         for act, commands in (self.domain.snapshot, self.rng.randint(1, 8)), (self.domain.commit, self.rng.randint(1, 14)):
             turn = threading.Event()
             for _ in range(commands):

@@ -159,9 +159,9 @@ class Files(unittest.TestCase):
 class Blocks(unittest.TestCase):
     """A disk of three blocks that hold a, b and c."""
 
-    def scan(self, requests: list[str], found: list[int], restarts: bool = False, is_encrypted: bool = False) -> None:
+    def scan(self, requests: list[str], found: list[int], restarts: bool = False, is_encrypted: bool = False, has_subclusters: bool = False) -> None:
         it = BlockLedger([[0xA, 0xB, 0xC]])
-        it.disks[0].frees_to_noise = is_encrypted
+        it.disks[0].frees_to_noise, it.disks[0].writes_over_zeros = is_encrypted, has_subclusters
         lines = [f"{count:x} {request}" for count, request in enumerate(requests + ["idle"] * (not restarts))]
         it.read("\nboot\n" + "\n".join(lines + ["boot", "0 scanned"] * restarts) + "\n")
         it.disks[0].judge("vda", found)
@@ -204,6 +204,14 @@ class Blocks(unittest.TestCase):
         self.assert_wrong([discard], noise, restarts=True)
         self.assert_wrong([discard], noise, is_encrypted=True)
         self.assert_wrong([discard, "flush 0 0 0 0 ok"], noise, restarts=True, is_encrypted=True)
+
+    def test_only_among_subclusters_may_a_long_write_that_a_crash_has_cut_short_leave_zeros(self):
+        write, zeros = "write 0 0 2 10 ok", [0xA, 0, 0xC]
+        self.scan([write], zeros, restarts=True, has_subclusters=True)
+        self.assert_wrong([write], zeros, restarts=True)
+        self.assert_wrong([write], [0xA, 0xB, 0], restarts=True, has_subclusters=True)
+        self.assert_wrong([write], [0x10, 0, 0xC], has_subclusters=True)
+        self.assert_wrong([write, "flush 0 0 0 0 ok"], [0x10, 0, 0xC], restarts=True, has_subclusters=True)
 
 
 class Runs(unittest.TestCase):

@@ -31,6 +31,7 @@ class Writer(Domain):
         self.ledger = BlockLedger([disk.create(self.host, self.other(), rng) for disk in self.local])
         for disk, blocks in zip(self.local, self.ledger.disks, strict=True):
             blocks.frees_to_noise = disk.kind == "qcow2 with LUKS" and "discard='unmap'" in disk.driver
+            blocks.writes_over_zeros = "subclusters" in disk.kind
         self.console, self.bytes_read = Path(SHARED, f"{name}.console"), 0
         # The digests of files that must stay as they are, by their paths.
         self.precious = digests([host.path(disk.base) for host in hosts for disk in self.local if disk.base])
