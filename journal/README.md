@@ -702,3 +702,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-PG4](bug-suspended-guest-loses-its-request.md). QEMU's stream lost the request of a guest that was suspended just before.
 - [R7-DR3](bug-backend-cache-stays-behind.md). A guest read older data from a vhost-user disk after its move.
 - [R7-FD2](bug-share-is-not-mounted.md). A guest with virtiofs moved to a host that had not mounted its share.
+- [A mirror that failed in a pause aborted its source's QEMU](bug-failing-mirror-aborts-a-pause.md).

@@ -32,7 +32,7 @@ luks*)
     echo "<secret><uuid>$uuid</uuid></secret>" >"$W/secret.xml"; printf word >"$W/word"
     for h in a b; do v $h secret-define "$W/secret.xml" && v $h secret-set-value $uuid --file "$W/word" --plain; done >/dev/null
     # qemu-img gives up if it cannot time its key's derivation.
-    for h in a b; do await 60 on $h qemu-img create -q -f luks --object "secret,id=s,file=$W/word" -o key-secret=s,iter-time=10 "$file" ${size[$h]} || fail luks; done ;;
+    for h in a b; do await 60 on $h qemu-img create -q -f luks --object "secret,id=s,file=$W/word" -o key-secret=s,iter-time=10 "$file" "${size[$h]}" || fail luks; done ;;
 esac
 [ $count = 0 ] || on a qemu-img bench -q -f "$format" -w -c $count -s 4k -S $step -d 1 --pattern 7 "$file" >/dev/null || fail "writing"
 boot a web "$(drive 0 "$format" "$file" "discard='unmap'" "$more")"
