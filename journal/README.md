@@ -703,3 +703,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-DR3](bug-backend-cache-stays-behind.md). A guest read older data from a vhost-user disk after its move.
 - [R7-FD2](bug-share-is-not-mounted.md). A guest with virtiofs moved to a host that had not mounted its share.
 - [A mirror that failed in a pause aborted its source's QEMU](bug-failing-mirror-aborts-a-pause.md).
+- [R7-CL4](bug-huge-pages-turn-private.md). A move put a server's `memAccess='shared'` where Nova deletes it.
+- [R7-CL6](bug-moves-edits-reach-the-definition.md). What a move had added to the running domain reached its definition.
+- [A call was refused for a domain that a busy agent had yet to list](bug-call-before-the-scan.md).
+- [R7-TL9](bug-unasked-postcopy.md). `decant migration postcopy` started a postcopy that the proxy's caller had not allowed.
