@@ -7,6 +7,5 @@
 **Cause.** A leader knew only the guests that it had itself seen run.
 
 **Fix.** At a patched host's first report, a leader looks for each guest that the store has there.
-A guest that only stops while nobody leads is still not counted, though it keeps a canary from being proven.
 
 **Test.** `fleet/crashes-with-no-leader.sh`.

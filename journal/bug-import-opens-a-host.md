@@ -6,6 +6,6 @@
 
 **Cause.** The import made three calls for each host, and none of them removed a value.
 
-**Fix.** The call that adds a host takes its labels and its cordon too, and the import gives every value.
+**Fix.** The call that adds a host takes its labels and its cordon too, and the import gives every value. It checks the answer, since a controller of 0.4.0 ignores those two.
 
 **Test.** `fleet/import-opens-a-host.sh`.

@@ -104,21 +104,18 @@ impl Vm {
         self.state == VmState::Running || self.state == VmState::Paused && self.spec.is_paused()
     }
 
-    /// The [`reason`](Self::reason) of a guest that has put itself to sleep.
-    pub const ASLEEP: &str = "it has suspended itself; see `virsh dompmwakeup`";
-    /// The same, while libvirt writes the guest's memory to a file.
-    pub const BEING_SAVED: &str = "it is paused while libvirt saves, dumps or snapshots it";
-    /// The same, for a pause that may be a tenant's.
-    pub const PAUSED_IN_A_MOVE: &str =
-        "it was paused during a migration, by libvirt or by `virsh suspend`";
+    /// The [`reason`](Self::reason) of a domain whose disk has failed.
+    pub const DISK_FAILED: &str =
+        "a disk request has failed; mend its storage, then say `virsh resume`";
+    /// The same, for one that its QEMU has stopped by itself, as at an error of KVM or a guest's panic.
+    pub const HALTED: &str =
+        "it has crashed, or QEMU has stopped it; see `virsh domstate --reason`";
 
-    /// Whether the guest has stopped, and not by anything that its owner does.
+    /// Whether the guest has stopped for a fault. A domain also stops for much that its owner does.
     pub fn has_faulted(&self) -> bool {
-        let is_owners =
-            |reason| [Self::ASLEEP, Self::BEING_SAVED, Self::PAUSED_IN_A_MOVE].contains(&reason);
+        let is_fault = |reason| [Self::DISK_FAILED, Self::HALTED].contains(&reason);
         self.state == VmState::Paused
-            && !self.can_leave()
-            && !self.reason.as_deref().is_some_and(is_owners)
+            && (self.spec.vmm != LIBVIRT || self.reason.as_deref().is_some_and(is_fault))
     }
 }
 

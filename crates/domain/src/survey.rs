@@ -204,19 +204,18 @@ impl Survey {
                 Activity::Incoming
             }
             // libvirt gives a tenant's suspend this reason too, once a move's job is open.
-            State::Paused(PauseReason::Migration) => Activity::Stopped(Vm::PAUSED_IN_A_MOVE),
-            State::Paused(PauseReason::Saving) => Activity::Stopped(Vm::BEING_SAVED),
-            State::Paused(PauseReason::IoError) => Activity::Stopped(
-                "a disk request has failed; mend its storage, then say `virsh resume`",
+            State::Paused(PauseReason::Migration) => Activity::Stopped(
+                "it was paused during a migration, by libvirt or by `virsh suspend`",
             ),
+            State::Paused(PauseReason::IoError) => Activity::Stopped(Vm::DISK_FAILED),
             State::Paused(PauseReason::User) => Activity::Paused,
+            State::Paused(reason) if reason.is_fault() => Activity::Stopped(Vm::HALTED),
             State::Paused(_) => Activity::Stopped(
                 "libvirt has paused it; see `virsh domstate --reason`, and `virsh resume`",
             ),
-            State::Asleep => Activity::Stopped(Vm::ASLEEP),
-            State::Crashed | State::ShuttingDown => {
-                Activity::Stopped("it has crashed or shut down; see `virsh destroy`")
-            }
+            State::Asleep => Activity::Stopped("it has suspended itself; see `virsh dompmwakeup`"),
+            State::Crashed => Activity::Stopped(Vm::HALTED),
+            State::ShuttingDown => Activity::Stopped("it has shut down; see `virsh destroy`"),
             State::Unknown(_) => {
                 Activity::Stopped("decant does not know its state; see `virsh domstate --reason`")
             }

@@ -142,14 +142,19 @@ pub enum PauseReason {
     Migration,
     /// A disk request failed.
     IoError,
-    /// libvirt is writing the guest's memory to a file, for a save, a dump or a snapshot.
-    Saving,
     /// QEMU is being started.
     StartingUp,
     /// libvirt failed to resume the domain.
     ApiError,
     /// Any other, by its number.
     Other(i32),
+}
+
+impl PauseReason {
+    /// Whether libvirt knows of no command behind the pause, or blames the guest's watchdog or a crash.
+    pub fn is_fault(self) -> bool {
+        matches!(self, Self::Other(0 | 6 | 10))
+    }
 }
 
 impl State {
@@ -159,7 +164,6 @@ impl State {
             (3, 1) => Self::Paused(PauseReason::User),
             (3, 2) => Self::Paused(PauseReason::Migration),
             (3, 5) => Self::Paused(PauseReason::IoError),
-            (3, 3 | 4 | 9) => Self::Paused(PauseReason::Saving),
             (3, 11) => Self::Paused(PauseReason::StartingUp),
             (3, 14) => Self::Paused(PauseReason::ApiError),
             (3, reason) => Self::Paused(PauseReason::Other(reason)),

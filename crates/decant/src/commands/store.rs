@@ -164,7 +164,14 @@ impl Export {
             controller.import_vm_rules(rules).await?;
         }
         for host in &self.hosts {
-            controller.add_host(&host.name, &host.addition()).await?;
+            let added = controller.add_host(&host.name, &host.addition()).await?;
+            if added.labels != host.labels || host.cordoned && !added.cordoned {
+                return Err(Error::Failed(format!(
+                    "the controller has added host `{}` without its labels or cordon, so the import has \
+                     stopped; repeat it with a `decant` of the controller's own release",
+                    host.name
+                )));
+            }
         }
         let counts = format!("hosts: {}; VMs with rules: {}", self.hosts.len(), self.rules.len());
         output.done(format!("imported {counts}. If no host is missing, say `decant host confirm`"));

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use super::capacity::{CapacityTable, Fit, VmToPlace};
 use super::ceilings::CEILING_PERCENTS;
 use super::generations::Reach;
-use super::snapshot::{Host, Limits, Patch};
+use super::snapshot::{Host, Limits, Patch, Service};
 use super::suitability::Strictness;
 
 /// What it may take to empty a host. Every host is tried at one cost before any at the next.
@@ -140,10 +140,10 @@ impl<'a> CapacityTable<'a> {
         if limits.picks_canaries {
             // A host that stays cordoned would get no guests to prove its patch.
             let hosts = &self.snapshot.hosts;
-            let is_open = |host: usize| hosts[host].is_open();
-            let admitted = self.admit_among(limits, is_open);
+            let is_open = |host: &Host| host.reachable && host.service == Service::Open;
+            let admitted = self.admit_among(limits, |host| is_open(&hosts[host]));
             let is_on_its_way =
-                |host: &Host| host.patch == Patch::Due && host.is_open() && host.awaits_install;
+                |host: &Host| host.patch == Patch::Due && is_open(host) && host.awaits_install;
             if !admitted.is_empty() || hosts.iter().any(is_on_its_way) {
                 return admitted;
             }

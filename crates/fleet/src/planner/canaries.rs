@@ -14,7 +14,7 @@ const SHORTLIST: usize = 256;
 /// Whether a canary may get VMs of this host. Those of a cordoned host that is due must move anyway.
 fn can_lend(host: &Host) -> bool {
     host.is_open()
-        || host.patch == Patch::Due && host.reachable && host.service == Service::Cordoned
+        || host.patch == Patch::Due && host.reachable && host.service != Service::Draining
 }
 
 impl<'a> CapacityTable<'a> {

@@ -161,7 +161,7 @@ pub(super) struct Load {
 
 impl<'a> Host<'a> {
     pub(super) fn is_open(&self) -> bool {
-        self.reachable && self.service == Service::Open && self.trust != Trust::Canary
+        self.reachable && self.service == Service::Open && !self.trust.is_restricted()
     }
 
     /// How many processors the host has, if its agent says.
@@ -276,8 +276,17 @@ pub enum Trust {
     Untried,
     /// The host is being judged, and gets only a few small VMs.
     Canary,
+    /// The host's trial as a canary has ended with no verdict on guests, so it gets no VM.
+    Unproven,
     /// The host has fallen back to its old kernel. It lends its room once patched hosts have none.
     FellBack,
+}
+
+impl Trust {
+    /// Whether the planner keeps the VMs of drains and boots off such a host.
+    pub(super) fn is_restricted(self) -> bool {
+        matches!(self, Self::Canary | Self::Unproven)
+    }
 }
 
 /// A move under way, as its source reports it. Rates are in bytes a second.

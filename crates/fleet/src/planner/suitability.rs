@@ -24,8 +24,10 @@ pub(super) enum Unsuitable<'a> {
     #[error("is cordoned (`decant host uncordon` opens it)")]
     Cordoned,
     #[error(
-        "is a canary, and gets only a few VMs until a rollout has proven its patch under guests"
+        "has a kernel that no guest has proven (roll it out again, or vouch for it by `decant host uncordon`)"
     )]
+    Unproven,
+    #[error("is a canary, and gets only a few VMs while it is judged")]
     Canary,
     #[error(
         "keeps a copy of it that has run beside another, and may have its newest data (if that copy is \
@@ -132,6 +134,8 @@ impl<'a> CapacityTable<'a> {
             && !(subject.is_for_canary || subject.is_destination_named)
         {
             return Err(Unsuitable::Canary);
+        } else if host.trust == Trust::Unproven && !subject.is_destination_named {
+            return Err(Unsuitable::Unproven);
         } else if host.report.is_shutdown_scheduled {
             return Err(Unsuitable::GoingDown);
         } else if let Some(cloud) = host.report.cloud.as_ref().filter(|_| !vm.is_novas) {

@@ -261,7 +261,7 @@ fn a_canary_that_passes_empty_proves_nothing_about_guests() {
 }
 
 #[test]
-fn a_canary_that_has_passed_empty_is_judged_again_by_the_next_rollout() {
+fn a_canary_that_has_passed_empty_takes_no_drain_of_the_next_rollouts_canary() {
     let mut simulator = with_a_spare_host();
     simulator.fleet.cordon("a").unwrap();
     simulator.roll_hosts(&["a"]);
@@ -269,7 +269,9 @@ fn a_canary_that_has_passed_empty_is_judged_again_by_the_next_rollout() {
     assert_eq!(simulator.state(), State::Finished);
     simulator.fleet.uncordon("a").unwrap();
     simulator.roll_hosts(&["b", "c"]);
-    assert_eq!((simulator.handovers(30), simulator.running_on("a")), (vec![], 3));
+    simulator.patch_canary();
+    simulator.handovers(30);
+    assert_eq!(simulator.running_on("a"), 0);
     simulator.play_with_crashes(|_| false);
     assert_eq!(simulator.state(), State::Finished);
 }
@@ -284,12 +286,16 @@ fn an_aborted_rollouts_canary_stays_one_until_it_is_proven_or_vouched_for() {
         simulator.fleet.abort_rollout(simulator.now_ms()).unwrap();
         simulator
     };
+    // Neither a rollout in between nor one that leaves it out makes it trusted.
     let mut simulator = aborted();
+    simulator.roll_hosts(&["b"]);
+    simulator.fleet.abort_rollout(simulator.now_ms()).unwrap();
     simulator.roll_hosts(&["b", "c", "d"]);
-    assert_eq!((simulator.handovers(30), simulator.running_on("a")), (vec![], 3));
-    simulator.power_off("a");
-    simulator.handovers(100);
-    assert_eq!(simulator.members()[0].turn.vms_at_failure.len(), 3);
+    simulator.patch_canary();
+    simulator.handovers(30);
+    assert_eq!(simulator.running_on("a"), 3);
+    simulator.play_with_crashes(|_| false);
+    assert_eq!(simulator.state(), State::Finished);
 
     for is_vouched in [false, true] {
         let mut simulator = aborted();

@@ -485,10 +485,12 @@ pub struct HostIntent {
     /// Set from an order to reboot until the host has reported a `confirm` that came after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ordered_trial: Option<super::OrderedTrial>,
-    /// The host was patched as a canary, and no host has carried guests on its kernel for long enough.
-    /// This outlives the rollout.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_untried_canary: bool,
+    /// The kernel that the host has got as a canary, until guests have proven it. This outlives the rollout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untried_kernel: Option<super::UntriedKernel>,
+    /// The guests that have stopped here since the patch, and that the rollout has counted.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub counted_stops: BTreeSet<String>,
     /// The names of the domains that have run here beside another copy, and that the host still has.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub forked_domains: BTreeSet<String>,
@@ -556,7 +558,8 @@ impl HostIntent {
             install_run: None,
             reboot_order: None,
             ordered_trial: None,
-            is_untried_canary: false,
+            untried_kernel: None,
+            counted_stops: BTreeSet::new(),
             forked_domains: BTreeSet::new(),
             may_shut_down: false,
             to_restart: BTreeMap::new(),
@@ -581,7 +584,7 @@ impl HostIntent {
         self.has_bad_patch |= handed_over_ms.is_some()
             || is_canary && (installed_ms.is_some() || self.install_run.is_some());
         self.cordoned_by_failure |= !self.cordoned;
-        self.is_untried_canary = false;
+        self.untried_kernel = None;
         (self.reboot_order, self.turn.stays_in_service) = (None, false);
         (self.rollout_step, self.cordoned) = (Some(RolloutStep::Failed { reason }), true);
     }

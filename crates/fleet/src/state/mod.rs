@@ -49,6 +49,7 @@ use jobs::rollout::pace::Curfew;
 pub use jobs::rollout::relapses::BootMark;
 pub use jobs::rollout::steps::{OrderedTrial, RebootOrder};
 use jobs::rollout::trials::Trials;
+pub use jobs::rollout::untried::UntriedKernel;
 use moves::backoff::Backoff;
 use moves::ends::ToldEnds;
 use moves::record::MoveRecord;

@@ -31,7 +31,7 @@ impl Fleet {
         // With no rollout to judge a canary that is open already, this is the operator's word for its patch.
         let vouches_for_patch = !(self.is_rolling() || self.hosts[name].intent.cordoned);
         self.amend(name, |intent| {
-            intent.is_untried_canary &= !vouches_for_patch;
+            intent.untried_kernel.take_if(|_| vouches_for_patch);
             intent.set_cordon(false);
             (intent.drain, intent.drain_id) = (false, None);
             (intent.may_shut_down, intent.max_brownout_ms) = (false, None);

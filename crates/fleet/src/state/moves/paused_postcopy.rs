@@ -82,7 +82,7 @@ impl Fleet {
         let boot_at_order = self.moves.source_boot(*id);
         let Some(host) = self.hosts.get(source) else {
             // A host that this controller has never known may be alive, as after the loss of the store.
-            // Once an operator has said that no host is missing, it is timed as a silent one.
+            // While no host is held to be missing, it is timed as a silent one.
             let was_known = record.source_removed || boot_at_order.is_some();
             return if was_known {
                 SourceState::Lost(SourceLoss::Removed)

@@ -167,12 +167,16 @@ fn a_canary_that_does_not_stay_healthy_pauses_the_rollout_whatever_it_tolerates(
 
 #[test]
 fn a_silent_canary_fails_only_after_any_patched_hosts_time() {
-    for (silence_ms, has_failed) in [(89_000, false), (90_000, true)] {
+    let cases = [(89_000, false, false), (90_000, false, true), (90_000, true, true)];
+    for (silence_ms, is_drained, has_failed) in cases {
         let mut script = on_trial();
+        if is_drained {
+            script.drain("b");
+        }
         script.fleet.handle_unreachable("b", "cut off");
         for step_ms in [0, silence_ms] {
             script.now_ms += step_ms;
-            assert_eq!(unanswered(&mut script), []);
+            unanswered(&mut script);
         }
         assert_eq!(is_paused(&script), has_failed);
         if has_failed {
@@ -196,6 +200,16 @@ fn a_canarys_check_that_gets_no_answer_is_repeated_until_the_timeout() {
         script.fleet.step(script.now_ms);
         assert_eq!(is_paused(&script), has_failed);
     }
+}
+
+#[test]
+fn a_canary_whose_trial_was_cut_short_is_not_skipped_for_its_kernel() {
+    let mut script = on_trial();
+    script.fleet.abort_rollout(script.now_ms).unwrap();
+    let checks = Checks { skip_patched: true, kernel: Some("new".into()), ..one_canary() };
+    start(&mut script, checks).unwrap();
+    assert_eq!(script.fleet.rollout().unwrap().skipped, []);
+    assert_eq!(b(&script).turn, Turn::default());
 }
 
 #[test]

@@ -116,8 +116,9 @@ fn a_guest_that_crashes_on_a_host_on_trial_counts() {
 
 #[test]
 fn a_guest_that_stays_stopped_on_a_patched_host_counts_once_unless_its_owner_did_that() {
+    let paused = "libvirt has paused it; see `virsh domstate --reason`, and `virsh resume`";
     let cases =
-        [("KVM failed", 9, 1), ("KVM failed", 2, 0), (Vm::ASLEEP, 9, 0), (Vm::BEING_SAVED, 9, 0)];
+        [(Vm::HALTED, 14, 1), (Vm::DISK_FAILED, 14, 1), (Vm::HALTED, 2, 0), (paused, 14, 0)];
     for is_on_trial in [false, true] {
         for (reason, stopped_s, failures) in cases {
             let mut script = half_patched();
@@ -130,6 +131,11 @@ fn a_guest_that_stays_stopped_on_a_patched_host_counts_once_unless_its_owner_did
                 (report.boot_id, report.soft_reboots) = ("second".into(), Some(0));
                 (report.vms[0].spec.name, report.vms[0].reason) =
                     ("guest".into(), Some(reason.into()));
+                report.vms[0].spec.vmm = decant_api::LIBVIRT.into();
+                // The first stop comes while nobody leads, and the leader that has counted it is lost.
+                if [0, 7].contains(&second) {
+                    script = change_leader(script);
+                }
                 script.fleet.handle_report(report);
                 script.now_ms += 1000;
                 script.fleet.step(script.now_ms);

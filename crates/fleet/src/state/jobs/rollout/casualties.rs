@@ -18,7 +18,12 @@ const STOP_MS: u64 = 5_000;
 
 /// The guests that have ceased to run on patched hosts, by host and name, and when.
 #[derive(Debug, Default)]
-pub(in crate::state) struct Casualties(BTreeMap<(String, String), u64>);
+pub(in crate::state) struct Casualties {
+    /// Those that have ended, until their hosts say whether they crashed.
+    ended: BTreeMap<(String, String), u64>,
+    /// Those that stand still, and have not been counted yet.
+    stopped: BTreeMap<(String, String), u64>,
+}
 
 impl Fleet {
     /// Has a new leader look for the guests that the store has on a patched host, which may have died
@@ -36,7 +41,9 @@ impl Fleet {
         ended.retain(|vm| !is_live(vm) && is_at_rest(vm));
         if self.counts_deaths_on(host) {
             let now_ms = self.now_ms;
-            self.casualties.0.extend(ended.iter().map(|vm| ((name.clone(), vm.clone()), now_ms)));
+            self.casualties
+                .ended
+                .extend(ended.iter().map(|vm| ((name.clone(), vm.clone()), now_ms)));
         }
         self.trials.note_guests(name, ended);
     }
@@ -56,10 +63,6 @@ impl Fleet {
         if !(self.is_rolling() && host.is_patched()) {
             return;
         }
-        let has_just_stopped = |copy: &&Vm| {
-            copy.has_faulted() && !host.copy(&copy.spec.name).is_some_and(Vm::has_faulted)
-        };
-        let stopped = changed.iter().filter(has_just_stopped).map(|copy| &copy.spec.name);
         let failed = changed.iter().filter(|copy| copy.state == VmState::Failed);
         let was_at_rest = |vm: &&String| {
             let is_running = |copy: &Vm| {
@@ -69,31 +72,48 @@ impl Fleet {
                 && self.moves.open_at(name).all(|it| it.attempt.vm != **vm)
         };
         let ended = failed.map(|copy| &copy.spec.name).chain(gone).filter(was_at_rest);
-        let ended = ended.filter(|_| self.counts_deaths_on(host)).chain(stopped);
+        let ended = ended.filter(|_| self.counts_deaths_on(host));
         let ended = Vec::from_iter(ended.map(|vm| ((name.to_owned(), vm.clone()), self.now_ms)));
-        self.casualties.0.extend(ended);
+        self.casualties.ended.extend(ended);
     }
 
     pub(in crate::state) fn count_casualties(&mut self) {
-        let mut ended = std::mem::take(&mut self.casualties.0);
+        let mut ended = std::mem::take(&mut self.casualties.ended);
         ended.retain(|_, since_ms| self.is_rolling() && self.now_ms < *since_ms + PATIENCE_MS);
-        let is_lost = |key @ (host, vm): &(String, String), since_ms: &mut u64| {
+        let has_died = |(host, vm): &(String, String), _: &mut u64| {
             self.hosts.get(host).is_some_and(|host| has_crashed(host, vm))
-                || self.is_still_stopped(key) && self.now_ms >= *since_ms + STOP_MS
         };
-        for _ in 0..ended.extract_if(.., is_lost).count() {
+        for _ in 0..ended.extract_if(.., has_died).count() {
             self.count_failure();
         }
-        self.casualties.0 = ended;
+        self.casualties.ended = ended;
+        self.count_stops();
+    }
+
+    /// The store has each stop that was counted, so any leader counts each guest once.
+    fn count_stops(&mut self) {
+        let earlier = std::mem::take(&mut self.casualties.stopped);
+        let is_uncounted = |copy: &&Vm| {
+            let host = &self.hosts[&copy.host];
+            copy.has_faulted()
+                && host.is_patched()
+                && !host.intent.counted_stops.contains(&copy.spec.name)
+        };
+        let stopped = self.restless_copies().filter(|_| self.is_rolling()).filter(is_uncounted);
+        for key in Vec::from_iter(stopped.map(|copy| (copy.host.clone(), copy.spec.name.clone()))) {
+            let since_ms = earlier.get(&key).copied().unwrap_or(self.now_ms);
+            if self.now_ms < since_ms + STOP_MS {
+                self.casualties.stopped.insert(key, since_ms);
+            } else {
+                self.count_failure();
+                self.amend(&key.0, |intent| _ = intent.counted_stops.insert(key.1));
+            }
+        }
     }
 
     /// Whether a guest has stopped, and is about to count.
     pub(super) fn expects_casualty(&self) -> bool {
-        self.casualties.0.keys().any(|key| self.is_still_stopped(key))
-    }
-
-    fn is_still_stopped(&self, (host, vm): &(String, String)) -> bool {
-        self.hosts.get(host).and_then(|host| host.copy(vm)).is_some_and(Vm::has_faulted)
+        !self.casualties.stopped.is_empty()
     }
 }
 

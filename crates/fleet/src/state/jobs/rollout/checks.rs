@@ -138,11 +138,11 @@ impl Fleet {
             it.boot_mark = boot_mark;
             it.set_cordon(it.cordoned && !it.cordoned_by_failure);
             it.has_bad_patch = false;
-            it.is_untried_canary = it.turn.is_canary && !has_fallen_back;
             (it.rollout_step, it.may_reboot_again) = (Some(end), false);
             it.had_vms_since_handover |= has_fallen_back;
             (it.turn.back_ms, it.turn.kernel_after) = (Some(now_ms), kernel);
         });
+        self.note_untried_kernel(name);
     }
 }
 

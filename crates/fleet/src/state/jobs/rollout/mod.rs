@@ -15,4 +15,5 @@ pub(in crate::state) mod start;
 pub(in crate::state) mod steps;
 pub(in crate::state) mod trials;
 pub(in crate::state) mod turns;
+pub(in crate::state) mod untried;
 pub(in crate::state) mod view;

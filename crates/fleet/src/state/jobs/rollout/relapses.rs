@@ -166,7 +166,9 @@ impl Fleet {
     }
 
     fn is_in_doubt(&self, name: &str, host: &HostRecord) -> bool {
-        !host.reachable && host.is_patched() && !self.is_off_duty(name, host)
+        // The rollout waits for a canary on trial, so its silence is timed whatever the cause.
+        let is_awaited = || self.is_on_trial(host) && host.intent.turn.is_canary;
+        !host.reachable && host.is_patched() && (is_awaited() || !self.is_off_duty(name, host))
     }
 
     /// Whether an operator has drained the host, and so may do with it as they like.

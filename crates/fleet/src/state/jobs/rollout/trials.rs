@@ -6,8 +6,7 @@
 //! crashes under guests costs the canary's few; and one that crashes only on other hardware, a small wave's.
 //!
 //! A canary that no VM suits is judged empty. That frees its place, but proves nothing about guests: while a
-//! host that is due has one to move, another canary follows. Until some canary has carried guests, each is
-//! *untried*, also after its rollout, and the next rollout takes its trial over.
+//! host that is due has one to move, another canary follows. [`super::untried`] has what outlives a trial.
 //!
 //! Only the proof is stored. A new leader times each trial afresh. A guest's death is seen here, and a
 //! host's in [`super::relapses`].
@@ -16,11 +15,11 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use decant_api::agent::boot_of;
-use decant_api::rollout::{Checks, State, Turn};
+use decant_api::rollout::{Checks, State};
 use decant_api::{Migration, Vm, VmState};
 
 use super::checks::INTERVAL_MS;
-use crate::planner::{Patch, Trust};
+use crate::planner::Trust;
 use crate::state::{Fleet, HostRecord, Order, RolloutStep};
 
 /// How long a host that is no canary must carry guests, unless a canary's time is shorter.
@@ -194,63 +193,11 @@ impl Fleet {
     pub fn canaries_left(&self) -> usize {
         let wanted = self.policy().checks.canaries;
         let needs_guests = LazyCell::new(|| self.has_guests_to_move());
-        let proves_patch = |host: &HostRecord| {
-            host.is_proven() && !(host.intent.is_untried_canary && *needs_guests)
-        };
+        let proves_patch =
+            |host: &HostRecord| host.is_proven() && !(host.has_passed_empty() && *needs_guests);
         let is_done =
             |host: &&HostRecord| host.is_patched() && (proves_patch(host) || !self.is_rolling());
         wanted - self.hosts.values().filter(is_done).take(wanted).count()
-    }
-
-    /// Whether the rollout would still put a running guest on a patched host.
-    fn has_guests_to_move(&self) -> bool {
-        self.patch_statuses().any(|(_, host, patch)| {
-            patch != Patch::Done
-                && !host.occupancy.has_stuck()
-                && host
-                    .live_copies()
-                    .any(|vm| vm.state == VmState::Running || vm.state == VmState::Leaving)
-        })
-    }
-
-    /// The hosts whose trials the last rollout has left open, and which a new one with these checks goes on judging.
-    pub(super) fn trials_to_take_over(&self, checks: &Checks) -> Vec<String> {
-        let was_cut_short =
-            self.rollout_state() == Some(&State::Aborted) && self.policy().checks.canaries > 0;
-        self.hosts_where(|host| {
-            let Turn { kernel_after, is_canary, .. } = &host.intent.turn;
-            let is_open = was_cut_short && !(host.is_proven() || *is_canary);
-            host.is_patched()
-                && (host.intent.is_untried_canary || is_open)
-                && checks.kernel.as_ref().is_none_or(|kernel| Some(kernel) == kernel_after.as_ref())
-        })
-    }
-
-    /// Stores a host's proof. Once the canaries have carried guests, the kernel is proven for all of them.
-    fn note_proof(&mut self, name: &str, had_guests: bool) {
-        let proven_ms = Some(self.time_of_day_ms());
-        self.amend(name, |intent| {
-            intent.turn.proven_ms = proven_ms;
-            intent.is_untried_canary &= !had_guests;
-        });
-        if had_guests && self.canaries_left() == 0 {
-            let is_settled = |host: &HostRecord| host.is_proven() && host.intent.is_untried_canary;
-            for other in self.hosts_where(is_settled) {
-                self.amend(&other, |intent| intent.is_untried_canary = false);
-            }
-        }
-    }
-
-    /// Puts a canary that was judged empty back on trial once it gets a guest.
-    fn reopen_trials(&mut self) {
-        let has_first_guest = |host: &HostRecord| {
-            host.intent.is_untried_canary
-                && host.is_proven()
-                && host.live_copies().any(|vm| vm.state == VmState::Running)
-        };
-        for name in self.hosts_where(has_first_guest) {
-            self.amend(&name, |intent| intent.turn.proven_ms = None);
-        }
     }
 
     /// How many canaries are back from their patch, and not yet proven.
@@ -272,24 +219,16 @@ impl Fleet {
     }
 
     pub(in crate::state) fn trust(&self, host: &HostRecord) -> Trust {
-        match self.is_on_trial(host) {
+        let is_on_trial = self.is_on_trial(host);
+        if !is_on_trial && let Some(trust) = self.trust_in_untried(host) {
+            return trust;
+        }
+        match is_on_trial {
             true if host.intent.turn.is_canary => Trust::Canary,
-            false if self.is_still_canary(host) => Trust::Canary,
             true if host.occupancy.vms().is_empty() => Trust::Untried,
             false if host.intent.turn.stays_in_service && self.is_rolling() => Trust::FellBack,
             _ => Trust::Full,
         }
-    }
-
-    /// For a canary that is not on trial: whether guests are to be kept off its untried kernel.
-    fn is_still_canary(&self, host: &HostRecord) -> bool {
-        host.intent.is_untried_canary
-            && host.is_patched()
-            && host.kernel() == host.intent.turn.kernel_after.as_deref()
-            && match self.rollout_state() {
-                Some(State::Aborted) => !host.is_proven(),
-                _ => self.is_rolling() && self.canaries_left() > 0,
-            }
     }
 
     pub(super) fn loads_canaries(&self) -> bool {
@@ -404,7 +343,7 @@ impl Fleet {
 }
 
 impl HostRecord {
-    fn is_proven(&self) -> bool {
+    pub(super) fn is_proven(&self) -> bool {
         self.intent.rollout_step == Some(RolloutStep::Patched)
             && self.intent.turn.proven_ms.is_some()
     }

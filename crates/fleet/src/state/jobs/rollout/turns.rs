@@ -55,22 +55,17 @@ impl Fleet {
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_can_patch(name))?;
         let has_patch = |name: &String| self.hosts[name].has_patch(&policy.checks);
-        let (mut skipped, mut hosts): (BTreeSet<_>, BTreeSet<_>) =
-            hosts.into_iter().partition(has_patch);
+        let (skipped, hosts): (BTreeSet<_>, _) = hosts.into_iter().partition(has_patch);
         self.check_schedule(&policy, &hosts, now_ms)?;
         let night = self.night_so_far(&hosts, now_ms);
-        let mut on_trial = self.trials_to_take_over(&policy.checks);
-        on_trial.retain(|name| !hosts.contains(name));
+        self.forget_kernels_in_use();
         let id = self.archive_rollout();
         // Clear the last rollout's steps first, or a crash in between would leave hosts `Patched`.
         for name in self.hosts_where(|_| true) {
-            self.amend(&name, |it| match on_trial.contains(&name) {
-                true => (it.turn.proven_ms, it.drain_start) = (None, None),
-                false => (it.rollout_step, it.turn, it.drain_start) = Default::default(),
+            self.amend(&name, |it| {
+                (it.rollout_step, it.turn, it.drain_start, it.counted_stops) = Default::default();
             });
         }
-        skipped.retain(|name| !on_trial.contains(name));
-        hosts.extend(on_trial);
         for name in self.hosts_where(|host| host.intent.is_consolidating) {
             self.end_consolidation(&name);
         }
@@ -146,6 +141,10 @@ impl Fleet {
     /// Ends the rollout. Hosts that were not yet handed over go back into service.
     pub fn abort_rollout(&mut self, now_ms: u64) -> Result<(), Error> {
         self.amend_rollout(|it| (it.state, it.ended_ms) = (State::Aborted, Some(now_ms)))?;
+        // A leader of 0.4.0 has not noted its canaries' kernels.
+        for name in self.hosts_where(|host| host.is_patched() && !host.is_proven()) {
+            self.note_untried_kernel(&name);
+        }
         for name in self.hosts_where(|host| host.intent.rollout_step == Some(RolloutStep::Draining))
         {
             self.put_back(&name);
@@ -322,7 +321,7 @@ impl Fleet {
         self.amend(name, |it| {
             it.leave_preparation();
             (it.reboot_order, it.ordered_trial) = (reboot_order, trial.or(it.ordered_trial));
-            it.is_untried_canary = false;
+            it.untried_kernel = None;
             (it.unfinished_hook, it.hook_run) = (run.map(|_| boot), run);
             it.is_handover_unchecked = false;
         });
@@ -612,6 +611,7 @@ impl HostRecord {
             && self.reachable
             && self.kernel() == kernel.as_deref()
             && !self.intent.has_bad_patch
+            && !self.needs_another_trial()
     }
 }
 
