@@ -213,6 +213,20 @@ fn a_canary_whose_trial_was_cut_short_is_not_skipped_for_its_kernel() {
 }
 
 #[test]
+fn a_guest_that_dies_on_an_aborted_rollouts_canary_bars_that_kernel_until_it_is_vouched_for() {
+    let mut script = on_trial();
+    script.fleet.abort_rollout(script.now_ms).unwrap();
+    let mut report = script.report("b", Some((decant_api::VmState::Failed, 1)), None);
+    (report.boot_id, report.kernel) = ("second".into(), Some("new".into()));
+    report.vms[0].spec.name = "guest".into();
+    script.fleet.handle_report(report);
+    let refusal = start(&mut script, one_canary()).unwrap_err().to_string();
+    assert!(refusal.contains("`guest` has died or stopped on host `b`"), "{refusal}");
+    script.fleet.uncordon("b").unwrap();
+    start(&mut script, one_canary()).unwrap();
+}
+
+#[test]
 fn a_silent_host_is_not_skipped_for_its_last_known_kernel() {
     let mut script = Script::new();
     boots(&mut script, "first", "new");

@@ -52,6 +52,7 @@ impl Fleet {
         let Choice { hosts, left_out, retry_of } = choice;
         check_policy(&policy)?;
         self.check_host_steps(&policy, &hosts)?;
+        self.check_untried_kernels(&policy.checks)?;
         let hosts = if hosts.is_empty() { self.hosts.keys().cloned().collect() } else { hosts };
         hosts.iter().try_for_each(|name| self.check_can_patch(name))?;
         let has_patch = |name: &String| self.hosts[name].has_patch(&policy.checks);

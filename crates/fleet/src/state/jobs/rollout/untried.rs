@@ -3,13 +3,14 @@
 //! A canary's [trial](super::trials) ends with its rollout, and may end with no verdict on guests: the
 //! rollout is aborted, or no VM suits the host. The host's record then keeps the doubt. The host gets no
 //! VMs, and the next rollout gives it another turn instead of skipping it. No part of a trial is carried
-//! over, so nothing that happened between two rollouts can be missed or misread.
+//! over. Only a guest that has died there meanwhile counts, and bars the next rollout.
 
-use decant_api::VmState;
+use decant_api::rollout::Checks;
+use decant_api::{Vm, VmState};
 use serde::{Deserialize, Serialize};
 
 use crate::planner::{Patch, Trust};
-use crate::state::{Fleet, HostRecord};
+use crate::state::{Error, Fleet, HostRecord};
 
 /// A canary's kernel that guests have not proven.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,23 @@ impl Fleet {
         }
     }
 
+    /// Fails if a guest has come to harm on an untried kernel that a rollout with these checks may spread.
+    /// No rollout has counted that.
+    pub(super) fn check_untried_kernels(&self, checks: &Checks) -> Result<(), Error> {
+        let is_meant = |host: &HostRecord| {
+            host.needs_another_trial()
+                && checks.kernel.as_deref().is_none_or(|kernel| host.kernel() == Some(kernel))
+        };
+        let mut hosts = self.hosts.iter().filter(|(_, host)| is_meant(host));
+        match hosts.find_map(|(name, host)| Some((name, host.harmed_guest()?))) {
+            None => Ok(()),
+            Some((name, vm)) => Err(Error::Invalid(format!(
+                "`{vm}` has died or stopped on host `{name}`, whose kernel no guest has proven, so that \
+                 kernel may be bad; to go on with it all the same, say `decant host uncordon {name}`"
+            ))),
+        }
+    }
+
     /// Whether the rollout would still put a running guest on a patched host.
     pub(super) fn has_guests_to_move(&self) -> bool {
         self.patch_statuses().any(|(_, host, patch)| {
@@ -107,6 +125,12 @@ impl HostRecord {
 
     pub(super) fn has_passed_empty(&self) -> bool {
         self.intent.untried_kernel.as_ref().is_some_and(|untried| untried.has_passed_empty)
+    }
+
+    fn harmed_guest(&self) -> Option<&String> {
+        let is_harmed = |vm: &&Vm| vm.state == VmState::Failed || vm.has_faulted();
+        let crashed = || self.report.as_ref()?.definitions.as_ref()?.crashed.first();
+        self.copies().iter().find(is_harmed).map(|vm| &vm.spec.name).or_else(crashed)
     }
 
     fn has_guests(&self) -> bool {
