@@ -61,13 +61,6 @@ class Domain:
             run("qemu-img", "create", "-f", self.formats[disk], path, DISK_SIZE)
         self.define()
 
-    def make_tpm_synchronous(self) -> None:
-        """At each start and each write, swtpm renames a file that it has not synced. So a cut could empty the TPM of a guest that never moved.
-
-        This binds only later files, and so not the one that a move has brought.
-        """
-        run("chattr", "+S", self.state[1].parent, check=False)
-
     def last_write(self) -> int:
         """The value of the last write that the guest made on this host."""
         return max((line.value for line in parse(self.console.read_bytes())), default=0) if self.console.exists() else 0
@@ -87,7 +80,6 @@ class Domain:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(base64.b64decode(content))
                 run("chown", "libvirt-qemu:", path, path.parent)
-        self.make_tpm_synchronous()
         self.define()
         return "its own" if has_own else "the source's"
 
@@ -111,7 +103,6 @@ def start_all(fleet: Fleet, record: Record) -> None:
     last_said: dict[str, str] = {}
     while True:
         for name in set(virsh("list", "--inactive", "--name", check=False).out.split()) & set(fleet.domains):
-            Domain(fleet, name).make_tpm_synchronous()
             answer = virsh("start", name, check=False)
             cause = answer.err.rpartition(":")[2]
             if not answer.code or last_said.get(name) != cause:

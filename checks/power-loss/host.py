@@ -121,7 +121,7 @@ def hold_moves(domain: str, record: Record) -> None:
 
 def watch_console(domain: Domain, record: Record, size_at_boot: int) -> None:
     """Notes when the console had how many bytes. Neither QEMU nor swtpm syncs what a guest writes to its flash or TPM, so this does."""
-    noted, printed_at = 0, 0.0
+    noted = 0
     while True:
         time.sleep(0.2)
         if not domain.console.exists() or (status := domain.console.stat()).st_size == noted:
@@ -131,9 +131,7 @@ def watch_console(domain: Domain, record: Record, size_at_boot: int) -> None:
             # What an earlier boot has left unsynced is gone.
             start = console.seek(max(noted - 64, size_at_boot))
             written = [line for line in parse(console.read(status.st_size - start)) if line.store in STATE]
-        if status.st_size > size_at_boot and status.st_mtime - printed_at > 1:
-            domain.make_tpm_synchronous()
-        noted, printed_at = status.st_size, status.st_mtime
+        noted = status.st_size
         if written and not run("sync", *domain.state, domain.state[1].parent, check=False).code:
             record.add("synced", vm=domain.name, boot=written[-1].boot, value=written[-1].value)
 
@@ -171,8 +169,6 @@ def run_boot(fleet: Fleet, name: str, record: Record, has_holds: bool) -> None:
     record.add("boot", host=name, domains=fleet.domains)
     in_background("the server of state", serve_state, fleet, fleet.hosts[name])
     for domain in (Domain(fleet, it) for it in fleet.domains):
-        if Path(f"/etc/libvirt/qemu/{domain.name}.xml").exists():
-            domain.make_tpm_synchronous()
         in_background("a console's watcher", watch_console, domain, record, domain.console.stat().st_size if domain.console.exists() else 0)
         if has_holds:
             in_background("a holder of moves", hold_moves, domain.name, record)

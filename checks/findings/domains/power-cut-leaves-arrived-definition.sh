@@ -1,5 +1,5 @@
 #!/bin/bash
-# power-cut-leaves-arrived-definition.sh engine|fallback: the destination loses power just before it resumes the domain.
+# power-cut-leaves-arrived-definition.sh engine|fallback: the destination loses power just after Finish has defined the domain.
 # The operator resumes the source's copy. a must keep its definition throughout, and b must be left with none.
 ENGINE=$1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
@@ -7,9 +7,9 @@ host a; TABLE="socket = \"$W/relay.sock\"" host b
 touch "$W/steps"; python3 "$LIB/relay.py" "$W/relay.sock" "$W/b/run/libvirt/libvirt-sock" steps "$W/steps" &
 boot a web "" "$([ $ENGINE = engine ] || echo "$BY_LIBVIRT")"
 fleet a b; await 60 listed web || fail "web is not listed"
-echo "28: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}" >"$W/steps"
+printf '%s\n' "306: true" "212: kill -9 ${AGENT[b]} ${LIBVIRTD[b]}" >"$W/steps"
 decant vm migrate web --to b --no-wait --postcopy never --postcopy-timeout 5s || fail "the order"
-await 120 test ! -s "$W/steps" || fail "b has not tried to resume it"
+await 120 test ! -s "$W/steps" || fail "b has not called Finish"
 power_off b; power_on b
 start_agent b; ip neigh flush all; on a ip neigh flush all
 is_back() { decant --json host list >"$W/hosts" && ! grep -q '"unreachable_reason": "' "$W/hosts"; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # unseen-writes.sh [carried] [by-stream]: b takes a shared disk that has a checkpoint, and loses power once that has been written to.
-# An operator resumes a's held copy. A backup from the checkpoint must be possible, and must have that write.
+# An operator removes b, and resumes a's held copy. A backup from the checkpoint must be possible, and must have that write.
 # With `carried` it runs libvirt 12, whose stream carries the bitmap.
 [ "$1" != carried ] || export SUITE=forky
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
@@ -13,7 +13,7 @@ fleet a b; resolve=(decant vm resolve web --resume)
 { await 60 listed web && await 30 decant vm migrate web --to b --postcopy never --no-wait; } || fail "no move"
 await 60 test -e "$W/resumed" || fail "it does not run on b"
 v b qemu-monitor-command --hmp web 'qemu-io -d /machine/peripheral/virtio-disk0/virtio-backend "write -f 8M 1M"' >/dev/null || fail "the write"
-power_off b; power_on b; on a ip neighbour flush all; ip neighbour flush all; start_agent b
+power_off b; await 90 decant host remove b || fail "b cannot be removed"
 { await 90 "${resolve[@]}" && await 60 runs a web; } || fail "it does not run on a again"
 await 30 eval "v a qemu-monitor-command web query-named-block-nodes >$W/nodes && ! grep -q decant- $W/nodes" || bug "it keeps a bitmap or a node of decant's"
 v a destroy --graceful web >/dev/null || fail "the stop"

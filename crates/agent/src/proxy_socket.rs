@@ -86,7 +86,7 @@ fn answer(agent: &Agent, peers: &Peers, socket: &UnixStream) -> io::Result<()> {
             return send(socket, &agent.abort_proxied(&uuid).map_err(|it| it.message));
         }
         Request::Resolve { vm, resume } => {
-            let outcome = agent.resolve_proxied(&vm, resume);
+            let outcome = agent.resolve_proxied(&vm, resume, peers);
             let refusal = outcome.as_ref().err().map(tracing::field::display);
             tracing::info!(target: decant_http::AUDIT, vm, resume, refusal, "root asked to resolve");
             return send(socket, &outcome);

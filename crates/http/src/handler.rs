@@ -91,6 +91,11 @@ impl Caller {
         self.require(|who| matches!(who, Principal::Host(name) if name == host)).is_ok()
     }
 
+    /// Whether the caller may speak for a controller.
+    pub fn is_controller(&self) -> bool {
+        self.require(|who| matches!(who, Principal::Controller(_))).is_ok()
+    }
+
     /// Refuses a caller whose certificate is not `allowed`.
     pub fn require(&self, allowed: impl FnOnce(&Principal) -> bool) -> Result<(), ErrorResponse> {
         match self {

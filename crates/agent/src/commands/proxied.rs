@@ -13,8 +13,8 @@ use decant_api::agent::{Arrival, Resolve};
 use decant_api::proxy::{DiskProgress, Steer};
 use decant_api::{Migration, MigrationId, Phase, Problem, ProblemKind, VmOutcome};
 use decant_domain::Libvirt;
-use decant_domain::outcomes::Kind;
-use decant_engine::DestinationStep;
+use decant_domain::outcomes::{self, Kind};
+use decant_engine::{DestinationStep, Move};
 use decant_http::Caller;
 use decant_trust::Identity;
 
@@ -34,21 +34,35 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Agent {
-    /// What became of a move on this host. Only its other host is told.
+    /// What became of a move on this host. Only its other host, or a controller, is told.
     pub fn arrival(&self, id: MigrationId, caller: &Caller) -> Arrival {
-        let is_caller = |host: &str| caller.is_host(host);
+        let is_caller = |host: &str| caller.is_host(host) || caller.is_controller();
         if let Some(verdict) = self.verdict_for(id, is_caller) {
             return verdict;
         }
         let migration = self.find(id).map(|it| it.migration());
         let is_known = |it: &Migration| it.destination == self.config.name && is_caller(&it.source);
-        let Some(migration) = migration.filter(is_known) else { return Arrival::Unknown };
+        let by_ledger = || self.arrival_by_ledger(id, is_caller);
+        let Some(migration) = migration.filter(is_known) else { return by_ledger() };
         match migration.failure.as_ref().map(|failure| failure.vm_outcome) {
             None if migration.phase == Phase::Completed => Arrival::Completed,
             None => Arrival::Pending,
             Some(VmOutcome::Stayed) => Arrival::NeverRan,
             Some(VmOutcome::Lost) if migration.has_resumed() => Arrival::Lost,
-            Some(_) => Arrival::Unknown,
+            Some(_) => by_ledger(),
+        }
+    }
+
+    /// The ledger outlasts a boot, which a move's record does not.
+    fn arrival_by_ledger(&self, id: MigrationId, is_caller: impl Fn(&str) -> bool) -> Arrival {
+        let run = outcomes::run_of(id).filter(|run| run.peer.as_deref().is_some_and(is_caller));
+        let Some(vm) = run.and_then(|run| run.vm) else { return Arrival::Unknown };
+        let host = self.fresh_host();
+        match host.inventory.entries.get(&vm).filter(|entry| !entry.has_failed()) {
+            // It has outlived its record, or someone has started it again.
+            Some(entry) if entry.state == CopyState::Running => Arrival::Completed,
+            None if host.knows_domains() => Arrival::Lost,
+            _ => Arrival::Pending,
         }
     }
 
@@ -109,7 +123,7 @@ impl Agent {
     }
 
     /// Resolves a held copy with no controller, unless its last destination says that this is wrong.
-    pub fn resolve_proxied(&self, name: &str, resume: bool) -> Result<(), Problem> {
+    pub fn resolve_proxied(&self, name: &str, resume: bool, peers: &Peers) -> Result<(), Problem> {
         let entry = self.fresh_host().inventory.entries.get(name).cloned();
         // On the move's destination, the operator says what was done with the source's copy.
         if entry.as_ref().is_none_or(Entry::has_failed)
@@ -130,10 +144,21 @@ impl Agent {
             return Err(RequestError::NotHeld(name.into()).into());
         }
         let moving = self.engine.moves().into_iter().find(|it| Some(it.id()) == entry.attempt);
+        let has_run = |moving: &Move| {
+            let migration = moving.migration();
+            let address = moving.address().map(|address| address.ip().to_string());
+            let ask =
+                |host: String| peers.arrival(&migration.destination, &host, migration.id).ok();
+            migration.has_resumed()
+                || matches!(
+                    address.and_then(ask),
+                    Some(Arrival::Completed | Arrival::Lost | Arrival::Pending)
+                )
+        };
         if let Some(moving) = moving
             && let Some(objection) = (self.engine.ask_destination(&moving))
                 .and_then(|step| objection(step, resume))
-                .or((resume && moving.migration().has_resumed()).then_some(HAS_RUN))
+                .or_else(|| (resume && has_run(&moving)).then_some(HAS_RUN))
         {
             let message = format!("`{}` {objection}", moving.migration().destination);
             return Err(Problem::new(ProblemKind::Conflict, message));

@@ -37,7 +37,7 @@ impl Agent {
     /// Call it once the held copy runs or has ended. A failure only leaves the destination in doubt.
     pub(super) fn keep_verdict(&self, id: MigrationId, kind: Kind) {
         let peer = self.find(id).map(|moving| moving.migration().destination);
-        if let Err(error) = outcomes::keep(Outcome { id, peer, kind }) {
+        if let Err(error) = outcomes::keep(Outcome { id, peer, kind, vm: None }) {
             tracing::warn!(%id, %error, "cannot keep a verdict for the move's destination");
         }
         self.list_verdicts();

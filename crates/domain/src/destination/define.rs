@@ -15,11 +15,9 @@ use parking_lot::Mutex;
 use super::fleeting;
 use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
-use crate::ledger::{self, Entry};
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
 use crate::recovery::claim::Claim;
-use crate::start_blocker;
 use crate::storage::files::own_files::OwnFiles;
 use crate::workarounds::definition_probe;
 
@@ -45,12 +43,6 @@ impl Definer {
             })?;
         } else {
             replaced_definition = self.set_aside_any_other(connection)?;
-            // A fleeting definition goes if the move ends before the variables are written. This one stays.
-            let variables = self.copy.record().proven.unwrap_or_default().state.variables;
-            if !variables.is_empty() {
-                ledger::append(&self.copy.domain, Entry::Unwritten(variables)).map_err(failed)?;
-                start_blocker::raise_synced(&self.copy.domain).map_err(failed)?;
-            }
         }
         self.copy.change(|record| Record { is_defined: true, replaced_definition, ..record })?;
         Ok(Some(offered))
@@ -75,8 +67,8 @@ impl Definer {
         // Without that state the source must keep its definition, and so its TPM's.
         let refusal = match state.sync() {
             _ if lacks_variables => Some(
-                "the guest was stopped before its UEFI variables were written there; restore it, if \
-                 it was saved, or copy them from the source"
+                "the guest was stopped before its UEFI variables were written there; copy them from \
+                 the source"
                     .into(),
             ),
             Err(why) => Some(why),

@@ -251,6 +251,10 @@ impl Runner<'_> {
             Call::AwaitMonitor => {
                 drop(self.connection()?.qmp(domain, "query-status", json!({}))?)
             }
+            Call::AskDisks => {
+                return Ok(Answer::AreActive(activation::are_active(self.connection()?, domain)?));
+            }
+            Call::Remember { may_run } => ledger::append(domain, ledger::Entry::MayRun(may_run))?,
             Call::LiftProtection => {
                 self.lifted = Some(Protection::lift(protection, copy));
                 arrival.is_loading.store(!arrival.ledger().may_have_run, Relaxed);
@@ -282,7 +286,10 @@ impl Runner<'_> {
             Call::AllowStarts => {
                 // Recovery makes that entry too, for a guest that runs.
                 _ = ledger::append(domain, ledger::Entry::Kept);
-                start_blocker::lower(&domain.name);
+                // Recovery marks a guest that was saved before its variables were written.
+                if copy.is_alive() || !ledger::read(domain.uuid)?.lacks_files() {
+                    start_blocker::lower(&domain.name);
+                }
             }
             Call::Signal { is_gentle } => {
                 let why = arrival.why_given_back.get_or_init(|| self.why());
@@ -327,7 +334,8 @@ impl Runner<'_> {
     fn ready_finish(&mut self) -> Result<(), Trouble> {
         let Arrival { copy, definer, invitation, .. } = self.arrival;
         let domain = &copy.domain;
-        ledger::append(domain, ledger::Entry::Finishing)?;
+        let variables = copy.record().proven.unwrap_or_default().state.variables;
+        ledger::append(domain, ledger::Entry::Finishing(variables))?;
         copy.record().proven.iter().try_for_each(|files| files.before_finish())?;
         let Waiting { job, carrier, .. } = self.job();
         let (mut flags, cookie) = match carrier {
@@ -443,7 +451,8 @@ impl Runner<'_> {
         definer.release();
         copy.libvirt.tidy(domain);
         // Recovery leaves the blocker of a paused QEMU up, and a guest may arrive so.
-        if !ledger::read(domain.uuid)?.blocks_starts() {
+        let ledger = ledger::read(domain.uuid)?;
+        if !(ledger.blocks_starts() || ledger.lacks_files()) {
             start_blocker::lower(&domain.name);
             start_blocker::clear_flag(connection, domain);
         }

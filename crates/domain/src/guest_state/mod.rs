@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use decant_libvirt::{Domain, DomainXml};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
-use rustix::fs::{FileType, OFlags};
+use rustix::fs::{FileType, IFlags, OFlags, ioctl_getflags, ioctl_setflags};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -118,6 +118,18 @@ impl GuestState {
         })
     }
 
+    /// Call it before the copy. A power cut must not change the files of the variables, which would then pass
+    /// for written. And swtpm replaces its file with one that it has not synced, so a cut could empty that.
+    pub fn guard_against_power_cuts(&self) -> Result<(), String> {
+        let tpm = self.tpm.as_ref().filter(|(file, _)| self.unshared.contains(file));
+        if let Some(directory) = tpm.and_then(|(file, _)| file.parent())
+            && let Err(error) = make_synchronous(directory)
+        {
+            tracing::debug!(?directory, %error, "cannot have a TPM's writes synced");
+        }
+        sync_files(self.variables.iter().map(|(file, _)| file))
+    }
+
     /// Fails unless QEMU and swtpm have written the state that QEMU has loaded.
     pub fn check_written(&self, storage: &Storage) -> Result<(), DiskError> {
         if let Some((path, old)) = &self.store {
@@ -154,6 +166,12 @@ impl GuestState {
     pub fn sync(&self) -> Result<(), String> {
         sync_files(self.unshared.iter())
     }
+}
+
+/// As `chattr +S`, which each new file in the directory inherits. A tmpfs and NFS have no such flag.
+fn make_synchronous(directory: &Path) -> io::Result<()> {
+    let directory = rustix::fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, 0.into())?;
+    Ok(ioctl_setflags(&directory, ioctl_getflags(&directory)? | IFlags::SYNC)?)
 }
 
 /// Makes the files, and their names, outlast a power cut.

@@ -7,6 +7,7 @@ use decant_api::MigrationId;
 use decant_api::disks::{Location, Login};
 use serde::{Deserialize, Serialize};
 
+use super::outcomes::Outcome;
 use crate::DiskOwner;
 use crate::definition::Stamp;
 
@@ -26,8 +27,14 @@ pub(crate) struct Ledger {
     /// The new files that an arrival has copied disks into. One that a power cut strands may have the
     /// guest's newest writes, so it keeps its name until the same domain needs the place again.
     pub copies: Vec<Place>,
-    /// The files of the UEFI variables as Prepare has left them, from when Finish replaces the host's own
-    /// definition until QEMU has written the guest's.
+    /// The files that an arrival makes, for as long as they have a disk's own name and not its data.
+    pub blanks: Vec<Blank>,
+    /// Whether an arrival has begun to copy a disk into a place that keeps its name, such as a device, which
+    /// the host's own definition names.
+    pub is_half_copied: bool,
+    /// An arrival whose guest may have run here, until that is among the [outcomes](super::outcomes).
+    pub run: Option<Outcome>,
+    /// The files of the UEFI variables as Prepare has left them, from Finish until they have the guest's.
     pub unwritten: Vec<(PathBuf, Fingerprint)>,
     /// Copies of the guest's variables and TPM state that it no longer needs.
     pub spent: Vec<StateFile>,
@@ -106,6 +113,18 @@ pub(crate) struct Place {
     pub path: PathBuf,
     /// See [`decant_vmm::disks::place_id`].
     pub place: String,
+}
+
+/// A file that a move makes for the copy of a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Blank {
+    pub path: PathBuf,
+    pub format: String,
+    /// As a [`Place`]'s, once it is made.
+    pub place: Option<String>,
+    /// The same of its directory, which tells after a `boot` whether that is mounted.
+    pub directory: String,
+    pub boot: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

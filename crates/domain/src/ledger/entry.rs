@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use decant_api::MigrationId;
 
 use super::contents::{
-    Arriving, Fingerprint, Leaving, Ledger, Place, Placeholder, ProofSnapshot, Stage, Standing,
+    Arriving, Blank, Fingerprint, Leaving, Ledger, Place, Placeholder, ProofSnapshot, Stage,
+    Standing,
 };
+use super::outcomes::{Kind, Outcome};
 use super::store::Durability;
 use crate::definition::Stamp;
 
@@ -35,14 +37,20 @@ pub(crate) enum Entry {
     },
 
     // A destination's, in their order.
+    /// Comes before these files are made.
+    Making(Vec<Blank>),
+    /// They are made, or have other names, or are removed, but for these.
+    Blanks(Vec<Blank>),
     /// Comes before Prepare.
     Arriving(Arriving),
     /// Comes before the copies hold anything.
     Copying(Vec<Place>),
-    /// Comes before Finish.
-    Finishing,
-    /// Comes before a Finish that replaces the host's own definition.
-    Unwritten(Vec<(PathBuf, Fingerprint)>),
+    /// Says whether a definition here names a copy that is incomplete, before that holds anything.
+    HalfCopied(bool),
+    /// Comes before Finish. It has the files that still lack the guest's UEFI variables.
+    Finishing(Vec<(PathBuf, Fingerprint)>),
+    /// Comes before the resume, and again if QEMU has refused that.
+    MayRun(bool),
     /// The guest is this host's.
     Kept,
     /// The move has removed its copies, or `keeps` them.
@@ -80,6 +88,7 @@ pub(crate) enum Entry {
     /// The arrival has left nothing but the guest's state.
     Withdrawn,
     VariablesSettled,
+    RunKept,
     Discarded,
 
     Spares(bool),
@@ -103,11 +112,12 @@ impl Entry {
     pub(crate) fn durability(&self) -> Durability {
         use Entry::*;
         match self {
-            Stamped(_) | Pausing | HandedOver | TakenBack | Finishing | Unwritten(_) => {
+            Stamped(_) | Pausing | HandedOver | TakenBack | Finishing(_) | MayRun(true) => {
                 Durability::InPause
             }
             // Without these, a boot finds more in doubt than was.
             Completing(_) | Kept | DoubtEnded | CopiesConcluded { .. } => Durability::Unsynced,
+            Blanks(_) | MayRun(false) | RunKept => Durability::Unsynced,
             _ => Durability::Synced,
         }
     }
@@ -127,10 +137,20 @@ impl Ledger {
                 self.arrival = Some(arriving);
             }
             Entry::Copying(copies) => self.copies = copies,
-            Entry::Finishing if stage == Some(Standing::Prepared) => self.stand(Standing::InDoubt),
-            Entry::Unwritten(variables) => self.unwritten = variables,
+            Entry::Making(blanks) | Entry::Blanks(blanks) => self.blanks = blanks,
+            Entry::HalfCopied(is_half_copied) => self.is_half_copied = is_half_copied,
+            Entry::Finishing(variables) if stage == Some(Standing::Prepared) => {
+                self.stand(Standing::InDoubt);
+                self.unwritten = variables;
+            }
+            Entry::MayRun(may_run) => self.note_run(may_run),
+            Entry::RunKept => self.run = None,
+            Entry::Reclaimed => {
+                (self.blanks, self.is_half_copied, self.unwritten) = Default::default();
+                self.departure.iter_mut().for_each(|leaving| leaving.apply(Entry::Reclaimed));
+            }
             Entry::Kept if stage.is_some() => {
-                self.arrival = None;
+                (self.arrival, self.is_half_copied) = (None, false);
                 self.take_in(true);
             }
             Entry::DoubtEnded => self.arrival = None,
@@ -138,6 +158,7 @@ impl Ledger {
             Entry::CopiesConcluded { keeps } if !keeps || stage.is_none() => self.copies.clear(),
             Entry::Unused => {
                 self.stand(Standing::Unused);
+                self.note_run(false);
                 self.unwritten.clear();
             }
             Entry::Word { id, is_elsewhere }
@@ -146,7 +167,7 @@ impl Ledger {
                 match is_elsewhere {
                     true => self.stand(Standing::Stale),
                     false => {
-                        (self.arrival, self.copies) = (None, Vec::new());
+                        (self.arrival, self.copies, self.is_half_copied) = Default::default();
                         self.take_in(true);
                     }
                 }
@@ -154,6 +175,7 @@ impl Ledger {
             Entry::Returned => self.take_in(false),
             Entry::Released => _ = self.departure.take_if(|leaving| leaving.is_complete()),
             Entry::Withdrawn => {
+                self.unwritten.clear();
                 self.spent.extend(self.arrival.take().into_iter().flat_map(|gone| gone.state))
             }
             Entry::VariablesSettled => self.unwritten.clear(),
@@ -201,7 +223,16 @@ impl Ledger {
     pub fn blocks_starts(&self) -> bool {
         self.has_stale_files()
             || self.arrival.as_ref().is_some_and(|arrival| arrival.stage != Standing::Unused)
-            || !self.unwritten.is_empty()
+    }
+
+    /// Whether an arrival has left files under the guest's names that are not the guest's.
+    pub fn lacks_files(&self) -> bool {
+        !self.blanks.is_empty() || self.is_half_copied || !self.unwritten.is_empty()
+    }
+
+    /// Whether nothing but a migration may start the guest here.
+    pub fn needs_mark(&self) -> bool {
+        self.is_away() || self.lacks_files()
     }
 
     /// Whether a departure has left files under their names that the guest may have outgrown.
@@ -210,6 +241,26 @@ impl Ledger {
         self.departure
             .as_ref()
             .is_some_and(|leaving| leaving.has_files() && is_stale(leaving.stage))
+    }
+
+    /// The arrival whose guest may have run here, as the outcomes are to keep it.
+    pub fn named_run(&self) -> Option<Outcome> {
+        self.run.clone().map(|run| Outcome { vm: Some(self.name.clone()), ..run })
+    }
+
+    fn note_run(&mut self, may_run: bool) {
+        let Some(Arriving { id, source, .. }) = &self.arrival else { return };
+        match may_run {
+            true => {
+                self.run = Some(Outcome {
+                    id: *id,
+                    peer: Some(source.clone()),
+                    kind: Kind::MayHaveRun,
+                    vm: None,
+                })
+            }
+            false => _ = self.run.take_if(|run| run.id == *id),
+        }
     }
 
     fn stand(&mut self, stage: Standing) {

@@ -131,7 +131,10 @@ fn take_over_within(root: &Path, ledgers: &Path) -> io::Result<()> {
         outcomes::update(&ledgers.join(outcomes::FILE), |all| {
             // That list has the latest first.
             for (id, source) in unused.iter().flatten().rev().cloned() {
-                outcomes::add(all, Outcome { id, peer: Some(source), kind: Kind::NeverRan });
+                outcomes::add(
+                    all,
+                    Outcome { id, peer: Some(source), kind: Kind::NeverRan, vm: None },
+                );
             }
         })?;
         uuids.iter().try_for_each(|&uuid| convert(root, ledgers, uuid))?;
@@ -179,7 +182,8 @@ fn convert(root: &Path, ledgers: &Path, uuid: Uuid) -> io::Result<()> {
     if let [id, _, source] = Vec::from_iter(target.to_string_lossy().splitn(3, ' '))[..]
         && let Ok(id) = id.to_owned().try_into()
     {
-        let outcome = Outcome { id, peer: Some(source.into()), kind: Kind::NeverRanOnFiles };
+        let outcome =
+            Outcome { id, peer: Some(source.into()), kind: Kind::NeverRanOnFiles, vm: None };
         outcomes::update(&ledgers.join(outcomes::FILE), |all| outcomes::add(all, outcome.clone()))?;
     }
     Ok(())
@@ -389,7 +393,10 @@ mod tests {
         );
         let outcomes = store::read::<Vec<Outcome>>(&root.path().join("ledger/outcomes")).unwrap();
         let id = ID.to_owned().try_into().unwrap();
-        assert_eq!(outcomes, [Outcome { id, peer: Some("a".into()), kind: Kind::NeverRanOnFiles }]);
+        assert_eq!(
+            outcomes,
+            [Outcome { id, peer: Some("a".into()), kind: Kind::NeverRanOnFiles, vm: None }]
+        );
     }
 
     #[test]

@@ -15,7 +15,8 @@ pub(super) const FILE: &str = "outcomes";
 
 /// Of each [`Kind`] that is reported to a controller.
 const MAX_REPORTED: usize = 256;
-const MAX_NEVER_RAN: usize = 1024;
+/// Of each that is told only to whoever asks.
+const MAX_UNREPORTED: usize = 1024;
 
 /// How one move has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub struct Outcome {
     pub peer: Option<String>,
     /// What this host knows.
     pub kind: Kind,
+    /// The domain's name, for [`Kind::MayHaveRun`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vm: Option<String>,
 }
 
 /// What one host knows of a move's end.
@@ -36,6 +40,8 @@ pub enum Kind {
     NeverRan,
     /// The same, and its source puts the guest's files back only on this word.
     NeverRanOnFiles,
+    /// This destination was about to resume the guest, on whole copies of its files.
+    MayHaveRun,
     /// This source has resumed its held copy.
     Resumed,
     /// This source has discarded its held copy.
@@ -47,6 +53,13 @@ pub enum Kind {
 /// The latest come last.
 pub fn all() -> Vec<Outcome> {
     store::read(&path()).unwrap_or_default()
+}
+
+/// Set if the guest of that move may have run on this host.
+pub fn run_of(id: MigrationId) -> Option<Outcome> {
+    // Recovery moves it from the first to the second.
+    let in_ledgers = Vec::from_iter(super::all().filter_map(|(_, ledger)| ledger.named_run()));
+    in_ledgers.into_iter().chain(all()).find(|run| run.id == id && run.kind == Kind::MayHaveRun)
 }
 
 /// Takes the place of any other outcome of that move.
@@ -73,7 +86,11 @@ pub(super) fn update(path: &Path, change: impl Fn(&mut Vec<Outcome>)) -> io::Res
 
 pub(super) fn add(all: &mut Vec<Outcome>, new: Outcome) {
     all.retain(|old| old.id != new.id);
-    let max_kept = if new.kind == Kind::NeverRan { MAX_NEVER_RAN } else { MAX_REPORTED };
+    let max_kept = if matches!(new.kind, Kind::NeverRan | Kind::MayHaveRun) {
+        MAX_UNREPORTED
+    } else {
+        MAX_REPORTED
+    };
     let mut alike = (0..all.len()).filter(|&index| all[index].kind == new.kind);
     if let Some(oldest) = alike.nth_back(max_kept - 1) {
         all.remove(oldest);
@@ -95,7 +112,7 @@ mod tests {
         let path = home.path().join(FILE);
         fs::write(&path, "damaged").unwrap();
         let id = "00000000000000a1".to_owned().try_into().unwrap();
-        let outcome = Outcome { id, peer: None, kind: Kind::Resumed };
+        let outcome = Outcome { id, peer: None, kind: Kind::Resumed, vm: None };
         update(&path, |all| add(all, outcome.clone())).unwrap();
         assert_eq!(store::read::<Vec<Outcome>>(&path).unwrap(), [outcome]);
     }

@@ -9,8 +9,8 @@
 //!      │ │ │                                                                           │
 //!      │ │ └─ a check fails ──▶ offered back ──▶ killed ─┐      ┌─ proof of no use ────┘
 //!      │ └─── QEMU ends ─────────────────────────────────┴──────┼─ nothing tells ──▶ IN DOUBT
-//!      │ checks pass, or someone has used it                    └─ someone used it ─┐
-//!      │ record MayHaveRun                                                          │
+//!      │ checks pass, or proof that it has run                  └─ someone used it ─┐
+//!      │ sync "it may have run", record MayHaveRun                                  │
 //!      ▼                                                                            │
 //!   TAKEN ── Resume ─┬─ QEMU refuses decant's first: record HasNotRun ──▶ FINISHED  │
 //!      │             ▼                                                              │
@@ -30,9 +30,10 @@
 //! The capitals are states of the [`Ledger`] and of QEMU. A [`Step`] is only a place in one attempt at a
 //! [`Goal`], and is not recorded: every attempt, a new agent's too, begins at [`Step::Start`].
 //!
-//! Two rules hold throughout (`journal/finish-is-the-handover.md`). A guest goes back to its source only on
-//! proof that it never ran here. And no state of libvirt's proves that it has run, unless the ledger says
-//! that it could have.
+//! Three rules hold throughout (`journal/finish-is-the-handover.md`). A guest goes back to its source only on
+//! proof that it never ran here. Its checks and its resume are skipped only on proof that it has run: the
+//! trace of someone's attempt is none. And no state of libvirt's proves that it has run, unless the ledger
+//! says that it could have.
 //!
 //! A kill may run beside a resume. So a runner must read the [`Facts`], call [`next`] and make any
 //! [`Call::Record`] under one lock: then no guest becomes this host's after a kill has said that it is not.
@@ -108,6 +109,13 @@ pub(crate) enum Call {
     CloseGap,
     /// Waits for any call that is under way on the domain.
     AwaitMonitor,
+    /// Answers [`Answer::AreActive`]: whether QEMU says that it has taken all its disks over. It refuses a
+    /// resume only if it cannot. A QEMU before 10.0 does not say.
+    AskDisks,
+    /// Notes on the disk whether the guest `may_run` here. A yes is synced, and outlasts the move.
+    Remember {
+        may_run: bool,
+    },
     /// Ends the job that protects a guest in postcopy, and opens none until the attempt is over.
     LiftProtection,
     /// Gives the disks their names, and makes way for the definition.
@@ -163,6 +171,7 @@ pub(crate) enum Answer {
     State(State),
     Evidence(Evidence),
     IsIncoming(bool),
+    AreActive(bool),
 }
 
 /// A [call](Self::call), and why it is made.
@@ -174,6 +183,7 @@ pub(crate) enum Step {
     Reconnect,
     Recheck,
     Reconsider,
+    Reprobe,
 
     Lift,
     ReadyFinish,
@@ -193,7 +203,10 @@ pub(crate) enum Step {
 
     Observe,
     Judge(State),
+    /// Someone has tried to resume the guest.
+    Probe(State),
     Check,
+    RememberRun,
     Admit,
     /// Someone else has used the guest.
     Adopt {
@@ -213,7 +226,10 @@ pub(crate) enum Step {
         may_take_back: bool,
     },
     TakeBack,
+    ForgetRun,
     Wake,
+    /// Someone else, or an earlier release, may have resumed the guest.
+    RememberLate,
     AllowStarts,
     NoteResumed,
 
@@ -276,6 +292,9 @@ impl Step {
             AllowStarts | Claim => Call::AllowStarts,
             AwaitCleanup | AwaitLastCleanup => Call::AwaitCleanup,
             WithdrawUnused | WithdrawMovedOn | Withdraw => Call::Withdraw,
+            Probe(_) | Reprobe => Call::AskDisks,
+            RememberRun | RememberLate => Call::Remember { may_run: true },
+            ForgetRun => Call::Remember { may_run: false },
             Lift => Call::LiftProtection,
             ReadyFinish => Call::ReadyFinish,
             KeepJob => Call::KeepJob,
@@ -343,11 +362,16 @@ pub(crate) fn next(
         (Reconnect, Done) => Recheck,
         (Recheck, Answer::State(State::Running)) => Wake,
         (Recheck, Answer::State(_)) => Reconsider,
-        (Reconsider, Answer::Evidence(seen)) if seen.verdict(ledger) == Use::Seen => AllowStarts,
-        (Reconsider, Answer::Evidence(_)) => Lift,
+        (Reconsider, Answer::Evidence(seen)) => match seen.verdict(ledger) {
+            Use::Seen => RememberLate,
+            Use::Tried => Reprobe,
+            Use::Never | Use::Unknown => Lift,
+        },
+        (Reprobe, Answer::AreActive(true)) => RememberLate,
+        (Reprobe, Answer::AreActive(false)) => Lift,
 
         // The domain's handle may mean a later QEMU by now.
-        (Lift | Check | Admit, Done) if !is_alive => return Break(Outcome::Exited),
+        (Lift | Check | RememberRun | Admit, Done) if !is_alive => return Break(Outcome::Exited),
         (Lift, Done) if ledger.may_have_run => Resume { is_first: false },
         (Lift, Done) if facts.has_job => ReadyFinish,
         (Lift, Done) => Rejoin,
@@ -383,18 +407,26 @@ pub(crate) fn next(
         (Judge(_), Answer::Evidence(seen)) if seen.verdict(ledger) == Use::Seen => {
             Adopt { runs: false }
         }
+        (Judge(state), Answer::Evidence(seen)) if seen.verdict(ledger) == Use::Tried => {
+            Probe(state)
+        }
+        (Probe(_), Answer::AreActive(true)) => Adopt { runs: false },
+        (Probe(State::Paused(PauseReason::User)), Answer::AreActive(false)) => Check,
         (Judge(State::Paused(PauseReason::User)), Answer::Evidence(seen))
             if ledger.has_finish_begun && !seen.is_incoming =>
         {
             Check
         }
-        (Judge(_), Answer::Evidence(_)) => GiveBack(Fault::Refused),
-        (Check, Done) => Admit,
+        (Judge(_), Answer::Evidence(_)) | (Probe(_), Answer::AreActive(false)) => {
+            GiveBack(Fault::Refused)
+        }
+        (Check, Done) => RememberRun,
+        (RememberRun, Done) => Admit,
         (Admit, Done) if is_paused_for_good => return Break(Outcome::Done),
         (Admit, Done) => Resume { is_first: true },
         (
             ReadyFinish | KeepJob | NoteFinish | Finish | Connect | Rejoin | AwaitMonitor
-            | ObserveForSeal | Observe | Check,
+            | ObserveForSeal | Observe | Check | RememberRun | Admit,
             Failed(fault),
         ) => GiveBack(fault),
 
@@ -410,13 +442,15 @@ pub(crate) fn next(
         {
             TakeBack
         }
-        (TakeBack, Done) if facts.is_refusal_overdue => GiveBack(Fault::Refused),
-        (AfterRefusal { .. } | TakeBack, _) => return Break(Outcome::Retry),
+        (TakeBack, Done) => ForgetRun,
+        (ForgetRun, _) if facts.is_refusal_overdue => GiveBack(Fault::Refused),
+        (AfterRefusal { .. } | TakeBack | ForgetRun, _) => return Break(Outcome::Retry),
 
         (Adopt { runs }, Done) => CarryEvents { runs },
         // Nothing may hold up a guest that someone else has resumed.
         (Resume { .. }, Done) | (CarryEvents { runs: true }, _) => Wake,
-        (Wake | NoteUsed, Done) | (CarryEvents { runs: false }, _) => AllowStarts,
+        (Wake | NoteUsed, Done) | (CarryEvents { runs: false }, _) => RememberLate,
+        (RememberLate, _) => AllowStarts,
         (AllowStarts, Done) => NoteResumed,
         (NoteResumed, Done) if goal == Goal::Resume && is_alive => return Break(Outcome::Done),
 
@@ -448,7 +482,7 @@ pub(crate) fn next(
         (Weigh, Answer::Evidence(seen)) => match seen.verdict(ledger) {
             Use::Never => NoteUnused,
             Use::Seen => NoteUsed,
-            Use::Unknown => return after_kill,
+            Use::Tried | Use::Unknown => return after_kill,
         },
         // A copy that has failed has no record any more. What cannot be recorded stays in doubt.
         (NoteUnused | NoteUsed | NoteResumed, _) if !is_alive => return after_kill,

@@ -45,6 +45,8 @@ pub(super) enum Use {
     /// Only this lets the source resume its copy.
     Never,
     Seen,
+    /// Someone has tried to resume it, and QEMU may have refused.
+    Tried,
     Unknown,
 }
 
@@ -67,7 +69,7 @@ impl Evidence {
             Self { is_restarted: None, are_starts_blocked: false, .. }
             | Self { is_startable: true, .. } => Use::Unknown,
             Self { is_incoming: true, .. } => Use::Never,
-            Self { ending: None, .. } if self.seal(ledger) == Some(false) => Use::Seen,
+            Self { ending: None, .. } if self.seal(ledger) == Some(false) => Use::Tried,
             Self { ending: Some(Ending::Aborted), .. } => Use::Never,
             _ if self.is_watched() => Use::Never,
             // A libvirtd that has died in a resume has left the seal intact.

@@ -97,11 +97,12 @@ impl Host {
 
     fn broken_promise(self, verdict: Use) -> Option<&'static str> {
         let is_watched = self.events.is_some();
+        let is_kept = matches!(verdict, Use::Seen | Use::Tried);
         let is_suspended = self.qemu == Qemu::Paused && self.is_used && self.seal.is_some();
         [
             (self.is_used && verdict == Use::Never, "an older copy runs"),
-            (!self.is_used && verdict == Use::Seen, "a guest that could stay is lost"),
-            (is_suspended && verdict != Use::Seen, "a suspend is undone"),
+            (!self.is_used && is_kept, "a guest that could stay is lost"),
+            (is_suspended && !is_kept, "a suspend is undone"),
             (is_watched && verdict == Use::Unknown, "a move is in doubt for nothing"),
         ]
         .into_iter()

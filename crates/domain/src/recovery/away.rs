@@ -3,7 +3,8 @@
 //! The [start blocker](crate::start_blocker) covers a move, but cannot stay: it goes by the domain's name, and
 //! libvirt neither undefines a domain that has one nor lets it come back. So recovery makes a *mark* before it
 //! lowers the blocker. The mark is an empty file, named by the domain's UUID. libvirt's hook then refuses every
-//! start of that UUID but an incoming migration, with or without an agent or a definition.
+//! start of that UUID but an incoming migration, with or without an agent or a definition. A destination has
+//! the same mark while it lacks some of the guest's files.
 //!
 //! Only the agent writes ledgers. So an operator [reclaims](Libvirt::reclaim) a guest by a second file beside the mark,
 //! which recovery acts on. See `journal/one-owner.md`.
@@ -15,8 +16,10 @@ use std::{fs, io};
 
 use decant_libvirt::{Domain, Uuid};
 
+use super::claim::{Claim, PASSES};
 use crate::durable::{self, PUBLIC, entries, unless_missing};
 use crate::ledger::reserve::with_room;
+use crate::ledger::{Blank, Entry};
 use crate::{Libvirt, find_qemu, ledger};
 
 /// `packaging/libvirt-hook` has these three paths too.
@@ -77,7 +80,7 @@ impl Libvirt {
         let is_meant = |domain: &Domain| domain.name == name || domain.uuid.to_string() == name;
         let away = ledger::all().filter(|(domain, ledger)| {
             is_meant(domain)
-                && ledger.is_away()
+                && ledger.needs_mark()
                 && ledger.doubt().is_none()
                 && find_qemu(domain).is_ok_and(|qemu| qemu.is_none())
         });
@@ -91,17 +94,30 @@ impl Libvirt {
         };
         durable::replace(&word_of(uuid), b"", PUBLIC)?;
         let deadline = Instant::now() + RECLAIM_TIMEOUT;
-        while (is_reclaimed(uuid) || !ledger::read(uuid)?.is_away() && is_marked(uuid))
+        while (is_reclaimed(uuid) || !ledger::read(uuid)?.needs_mark() && is_marked(uuid))
             && Instant::now() < deadline
         {
             std::thread::sleep(RECLAIM_INTERVAL);
         }
         unless_missing(fs::remove_file(word_of(uuid)))?;
-        match ledger::read(uuid)?.is_away() || is_marked(uuid) {
+        match ledger::read(uuid)?.needs_mark() || is_marked(uuid) {
             true => Err(ReclaimError::Unheard),
             false => Ok(true),
         }
     }
+}
+
+/// Call it before an arrival makes these files, which recovery removes once the claim is dropped. If one
+/// `is_named` by a definition here, the domain is marked: a start blocker would bar Prepare too.
+pub(crate) fn enter_blanks(
+    domain: &Domain,
+    blanks: Vec<Blank>,
+    is_named: bool,
+) -> io::Result<Claim> {
+    let _pass = PASSES.lock(domain.uuid);
+    let claim = Claim::new(domain.uuid);
+    ledger::append(domain, Entry::Making(blanks))?;
+    is_named.then(|| mark(domain.uuid)).transpose().map(|_| claim)
 }
 
 /// Whether libvirtd is known to run the hook. One that was started before the hook was installed may not.

@@ -138,8 +138,9 @@ impl Libvirt {
         blocked.retain(|name| !is_in_hand(name));
         let mut needed = Vec::new();
         for (domain, ledger) in ledger::all() {
-            needed
-                .extend((ledger.blocks_starts() || ledger.is_away()).then(|| domain.name.clone()));
+            needed.extend(
+                (ledger.blocks_starts() || ledger.needs_mark()).then(|| domain.name.clone()),
+            );
             names.insert(domain.uuid, domain.name);
         }
         // A power cut can bring a blocker back after its ledger has gone.

@@ -57,7 +57,7 @@ fn glance(domain: &Domain, ledger: &Ledger) -> Result<Seen, Trouble> {
 fn look_at_mark(domain: &Domain, ledger: &Ledger) -> Seen {
     Seen {
         is_marked: away::is_marked(domain.uuid),
-        has_hook: ledger.is_away() && away::is_hook_in_force(),
+        has_hook: ledger.needs_mark() && away::is_hook_in_force(),
         is_reclaimed: away::is_reclaimed(domain.uuid),
         ..Seen::default()
     }
@@ -214,6 +214,7 @@ impl Runner<'_> {
                     id: arrival().id,
                     peer: Some(arrival().source.clone()),
                     kind,
+                    vm: None,
                 })?;
                 Entry::Withdrawn
             }
@@ -226,12 +227,19 @@ impl Runner<'_> {
                 }
                 Entry::Withdrawn
             }
-            Step::RetireUnwritten => {
-                let title = "Its UEFI variables are not here; see `decant doctor`";
-                aside_definition::retire(connection, domain, title)
-                    .map(|()| Entry::VariablesSettled)?
-            }
             Step::NoteWritten => Entry::VariablesSettled,
+            Step::ForgetHalfCopy => Entry::HalfCopied(false),
+            Step::RemoveBlanks => {
+                let mut left = Vec::new();
+                for blank in &ledger.blanks {
+                    left.extend((!blank.remove(libvirt, domain.uuid)?).then(|| blank.clone()));
+                }
+                Entry::Blanks(left)
+            }
+            Step::KeepRun => {
+                ledger.named_run().into_iter().try_for_each(outcomes::keep)?;
+                Entry::RunKept
+            }
 
             Step::AllowStarts => {
                 start_blocker::lower(&domain.name);

@@ -29,9 +29,11 @@ use crate::inventory::descriptors::{FileId, Named, OpenFile, readable_files};
 use crate::inventory::file_conflicts::Reservation;
 use crate::inventory::local_files::LocalFiles;
 use crate::inventory::users::check_no_writer;
-use crate::ledger::{self, Entry};
+use crate::ledger::{self, Blank, Entry};
 use crate::plan::flattening::check_own_definition;
 use crate::plan::{Chooser, Purpose};
+use crate::recovery::away::enter_blanks;
+use crate::recovery::claim::Claim;
 use crate::storage::copies::copy_targets::{Place, Target, Wanted, pin};
 use crate::storage::copies::space::{Booking, Copy};
 use crate::storage::files::own_files::{OwnFiles, partial_name};
@@ -56,6 +58,8 @@ pub struct ArrivingDisks {
     /// See [`Image::broken_bitmaps`].
     broken_bitmaps: Vec<String>,
     targets: Vec<Target>,
+    /// What the ledger has of the new files, until they have names of decant's own.
+    blanks: Option<(Vec<Blank>, Claim)>,
     booking: Arc<Booking>,
     /// The seeds that the copies may start from, and become.
     loan: Option<Loan>,
@@ -93,6 +97,7 @@ impl Libvirt {
         chooser: Chooser,
     ) -> Result<ArrivingDisks, DiskError> {
         let mut disks = self.prove_disks(domain, images, chooser)?;
+        disks.announce_blanks()?;
         for target in &mut disks.targets {
             let (storage, path) = (Storage::spawn()?, target.wanted.path.clone());
             disks
@@ -102,6 +107,7 @@ impl Libvirt {
                 .map_err(DiskError::of_target(&path))?;
             target.claim(&storage, &mut self.connect()?).map_err(DiskError::of_target(&path))?;
         }
+        disks.identify_blanks()?;
         Ok(disks)
     }
 
@@ -149,6 +155,7 @@ impl Libvirt {
             loan,
             is_decants: chooser == Chooser::Decant,
             targets,
+            blanks: None,
             local,
             reservation: None,
         })
@@ -332,6 +339,30 @@ impl Libvirt {
 }
 
 impl ArrivingDisks {
+    fn announce_blanks(&mut self) -> io::Result<()> {
+        let new =
+            Vec::from_iter(self.targets.iter().filter(|target| target.place == Place::Missing));
+        if new.is_empty() {
+            return Ok(());
+        }
+        let storage = Storage::spawn()?;
+        let plan = |target: &&Target| Blank::planned(&storage, &target.real, &target.wanted.format);
+        let blanks = new.iter().map(plan).collect::<io::Result<Vec<_>>>()?;
+        let is_named = new.iter().any(|target| target.is_named);
+        self.blanks = Some((blanks.clone(), enter_blanks(&self.domain, blanks, is_named)?));
+        Ok(())
+    }
+
+    /// From now on no other file at such a path is taken for the move's.
+    fn identify_blanks(&mut self) -> io::Result<()> {
+        let Some((blanks, _)) = &mut self.blanks else { return Ok(()) };
+        for blank in blanks.iter_mut() {
+            let made = self.targets.iter().find(|target| target.real == blank.path);
+            blank.place = made.and_then(|target| place_id(&target.found?).ok());
+        }
+        ledger::append(&self.domain, Entry::Blanks(blanks.clone()))
+    }
+
     /// The disks of the XML that the engine is to fill, whose places it lays out by their `outlines`. It
     /// fails unless each place has one.
     pub(crate) fn exports(
@@ -460,6 +491,13 @@ impl ArrivingDisks {
                 proven.copies.push(PartialCopy { path, partial, id, pool });
             }
         }
+        if self.blanks.take().is_some() {
+            ledger::append(&self.domain, Entry::Blanks(Vec::new()))?;
+        }
+        if self.targets.iter().any(|target| target.place == Place::Given && target.is_named) {
+            ledger::append(&self.domain, Entry::HalfCopied(true))?;
+        }
+        proven.state.guard_against_power_cuts()?;
         if let Some(loan) = &self.loan {
             let files = self.targets.iter().filter_map(|target| {
                 let copy = proven.copies.iter().find(|copy| copy.path == target.real)?;
@@ -636,15 +674,10 @@ impl ArrivingDisks {
 
 impl Drop for ArrivingDisks {
     fn drop(&mut self) {
-        for target in self.targets.iter().filter(|it| it.place == Place::Missing) {
-            // No guest has run on a target that is still listed, and libvirtd may be what has failed.
-            let removed =
-                target.remove_if_unused(&self.libvirt).or_else(|error| match target.is_as_made() {
-                    true => std::fs::remove_file(&target.real),
-                    false => Err(error),
-                });
-            if let Err(error) = removed {
-                tracing::warn!(path = ?target.real, %error, "leaving a blank file behind");
+        // Recovery does the same, but only once libvirtd answers.
+        for blank in self.blanks.iter().flat_map(|(blanks, _)| blanks) {
+            if let Err(error) = blank.remove(&self.libvirt, self.domain.uuid) {
+                tracing::warn!(path = ?blank.path, %error, "cannot remove a blank file yet");
             }
         }
     }

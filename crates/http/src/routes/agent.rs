@@ -129,7 +129,7 @@ routes! {
     /// Say what is at the paths of a domain's images, on a grant
     GRANTED_DISKS = POST "/v2/granted-disks" as PEER_COMMAND,
         fn granted_disks(; takes GrantedDisks) lists Finding;
-    /// Tell the other host of a move what became of it here
+    /// Tell the other host of a move, or a controller, what became of it here
     ARRIVAL = GET "/v2/migrations/{id}/arrival" as PEER_READ,
         fn arrival(id: MigrationId) gives Arrival;
     /// Send a VM

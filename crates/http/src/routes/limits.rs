@@ -72,7 +72,7 @@ pub(super) const OPERATOR_COMMAND: Limits = limits(&[Operator], 128 * KIB, 4096)
 pub(super) const FLEET_COMMAND: Limits = limits(&[Operator], MIB, 64);
 /// It may have a domain's XML.
 pub(super) const CONTROLLER_COMMAND: Limits = limits(&[Controller], 2 * MIB, 1024);
-pub(super) const PEER_READ: Limits = limits(&[Host], KIB, 64);
+pub(super) const PEER_READ: Limits = limits(&[Host, Controller], KIB, 64);
 /// It may have a domain's XML, and an agent's memory is locked.
 pub(super) const PEER_COMMAND: Limits = limits(&[Host], 2 * MIB, 32);
 

@@ -20,6 +20,7 @@
 //!
 //! **Only a guest's owner may start it.** A source owns its guest only in HERE. In every other stage the start
 //! blocker is up, or [the mark](crate::recovery::away) that takes its place, whatever the guest's disks are.
+//! So it is on a destination that [lacks some of the guest's files](Ledger::lacks_files).
 //!
 //! A pass takes each [`Step`] that is due, in their order, and stops at the first that fails. A step is done
 //! first, and its [`Entry`](crate::ledger::Entry) written then. So any step may be repeated, and a pass
@@ -74,6 +75,8 @@ pub(crate) enum Step {
     /// Puts a fleeting definition on the disk, if there is one.
     KeepFleeting,
     WithdrawFleeting,
+    /// Removes the files that a move has made, and has never copied into.
+    RemoveBlanks,
 
     /// Notes that libvirt's own migration has brought the guest back, or that an operator has started it.
     NoteReturn,
@@ -86,7 +89,7 @@ pub(crate) enum Step {
     Undefine,
     /// Turns off the autostart of one that is to stay.
     KeepDefinition,
-    /// Marks the guest as away. With no hook to heed that, it raises the start blocker too.
+    /// Marks the guest as away, or as incomplete here. With no hook to heed that, it raises the start blocker too.
     Mark,
     SaveDefinition,
     /// Removes the saved definition, and sets the guest's state aside.
@@ -104,9 +107,9 @@ pub(crate) enum Step {
     EndDoubt,
     /// Sets aside the definition of a guest that has gone on elsewhere, unless it is the host's own.
     Retire,
-    /// Sets aside a definition that would start its guest on other UEFI variables than its own.
-    RetireUnwritten,
     NoteWritten,
+    /// Notes that no definition names an incomplete copy any more.
+    ForgetHalfCopy,
 
     /// Lowers the start blocker.
     AllowStarts,
@@ -117,14 +120,17 @@ pub(crate) enum Step {
     FindMissing,
     /// Renames the spent state that no domain names, and removes all that is no spare.
     Discard,
+    /// Keeps the word for the source that the guest may have run here.
+    KeepRun,
 }
 
 impl Step {
-    pub const ALL: [Self; 24] = {
+    pub const ALL: [Self; 26] = {
         use Step::*;
         [
             KeepFleeting,
             WithdrawFleeting,
+            RemoveBlanks,
             NoteReturn,
             Reclaim,
             LeaveToCaller,
@@ -140,13 +146,14 @@ impl Step {
             KeepWord,
             EndDoubt,
             Retire,
-            RetireUnwritten,
             NoteWritten,
+            ForgetHalfCopy,
             AllowStarts,
             RestoreAutostart,
             Unmark,
             FindMissing,
             Discard,
+            KeepRun,
         ]
     };
 }
@@ -171,6 +178,7 @@ pub(crate) fn is_idle(ledger: &Ledger, seen: Seen) -> bool {
     (waits && is_guarded && !seen.is_reclaimed)
         && !(is_complete && seen.definition != Definition::Lasting)
         && !(ledger.blocks_starts() || ledger.arrival.is_some() || has_spent_state(ledger))
+        && !(ledger.lacks_files() || ledger.run.is_some())
         && !(seen.is_blocked || seen.is_expected)
 }
 
@@ -190,12 +198,14 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
     let is_away = ledger.is_away() && has_left != Some(false);
     let is_released = leaving.is_some_and(Leaving::is_complete) && !exists;
     let has_stale_disks = stage == Some(Stage::HandedOver) && ledger.has_stale_files();
+    let lacks_files = seen.lacks_variables || ledger.is_half_copied || !ledger.blanks.is_empty();
     // Without the hook the blocker must stay, though it bars an undefine and the guest's return too.
-    let needs_blocker = ledger.is_away() && exists && !seen.has_hook;
+    let needs_blocker = ledger.needs_mark() && exists && !seen.has_hook;
 
     match step {
         KeepFleeting => seen.is_expected && (seen.is_active || !is_fleeting),
         WithdrawFleeting => seen.is_expected && !seen.is_active && is_fleeting,
+        RemoveBlanks => !ledger.blanks.is_empty() && !seen.is_active,
 
         // A QEMU that has got past the blocker proves nothing, since the guest may run elsewhere too. Nor does
         // one that waits for a migration. But an operator who has removed the blocker in order to start one has
@@ -206,7 +216,12 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
                 && !seen.is_blocked
                 && (seen.is_running || has_stale_disks)
         }
-        Reclaim => is_away && seen.is_reclaimed && !seen.is_active && ledger.doubt().is_none(),
+        Reclaim => {
+            (is_away || lacks_files)
+                && seen.is_reclaimed
+                && !seen.is_active
+                && ledger.doubt().is_none()
+        }
         Undefine => word == Some(true) && is_at_rest && !keeps_definition,
         KeepDefinition => word == Some(true) && is_at_rest && keeps_definition,
         // A definition that stays against the caller's wish would start the guest on them.
@@ -215,7 +230,10 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
             has_stale_disks && is_abandoned && seen.has_just_completed && is_as_wished
         }
         SetAsideDisks => has_stale_disks && is_abandoned,
-        Mark => is_away && !is_released && (!seen.is_marked || needs_blocker && !seen.is_blocked),
+        Mark => {
+            (is_away && !is_released || lacks_files)
+                && (!seen.is_marked || needs_blocker && !seen.is_blocked)
+        }
         SaveDefinition => stage == Some(Stage::Startable) && is_abandoned && seen.is_known,
         ClearOut => stage == Some(Stage::Startable) && is_abandoned,
         PutBack => leaving.is_some_and(|leaving| {
@@ -236,20 +254,25 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
             _ => doubt.state.is_empty(),
         }),
         Retire => standing == Some(Standing::Stale) && !seen.is_active,
-        // A QEMU may yet write them.
-        RetireUnwritten => seen.lacks_variables && seen.is_known && !seen.is_active,
-        NoteWritten => !(ledger.unwritten.is_empty() || seen.lacks_variables && seen.is_known),
+        // A guest that runs all the same has come by libvirt's own migration.
+        NoteWritten => !ledger.unwritten.is_empty() && (!seen.lacks_variables || seen.is_running),
+        ForgetHalfCopy => {
+            ledger.is_half_copied && standing.is_none() && (!exists || seen.is_running)
+        }
 
         // With no domain there is nothing to start, and the name is free for another.
         AllowStarts => {
             let is_needed = exists && ledger.blocks_starts() || needs_blocker;
-            seen.is_blocked && !seen.is_held && !is_needed && (seen.is_marked || !ledger.is_away())
+            seen.is_blocked
+                && !seen.is_held
+                && !is_needed
+                && (seen.is_marked || !ledger.needs_mark())
         }
         RestoreAutostart => leaving.is_some_and(|leaving| {
             let is_owed = leaving.id.is_some() || leaving.autostart;
             has_left == Some(false) && leaving.stage == Stage::Here && is_owed
         }),
-        Unmark => (seen.is_marked || seen.is_reclaimed) && !ledger.is_away(),
+        Unmark => (seen.is_marked || seen.is_reclaimed) && !ledger.needs_mark(),
         FindMissing => leaving.is_some_and(|leaving| {
             stage == Some(Stage::SetAside)
                 && has_left != Some(false)
@@ -260,6 +283,7 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
             let is_lasting = seen.definition == Definition::Lasting && standing.is_none();
             has_spent_state(ledger) && (!seen.is_known || seen.is_running || is_lasting)
         }
+        KeepRun => ledger.run.is_some(),
     }
 }
 

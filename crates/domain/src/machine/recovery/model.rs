@@ -11,7 +11,8 @@ use decant_api::MigrationId;
 
 use super::{Definition, Seen, Step, is_idle, next};
 use crate::ledger::{
-    Arriving, Durability, Entry, Fate, Leaving, Ledger, Place, Standing, StateFile, StateKind,
+    Arriving, Blank, Durability, Entry, Fate, Leaving, Ledger, Place, Standing, StateFile,
+    StateKind,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +23,8 @@ enum Broken {
     LostState,
     /// The source is told that a guest never ran here, which has.
     FalseWord,
+    /// A destination cannot tell its source that the guest has run.
+    ForgottenRun,
     /// A step is due where [`is_idle`] sees none.
     Overlooked,
     /// The host does not come to rest as the move's outcome wants it.
@@ -73,6 +76,8 @@ struct Host {
     is_marked: bool,
     is_reclaimed: bool,
     disk: File,
+    /// Whether a file that an arrival has made has the disk's name, and not its data.
+    has_blank: bool,
     is_mounted: bool,
     state: File,
     has_variables: bool,
@@ -81,6 +86,7 @@ struct Host {
     /// Whether the source has resumed the guest, once that is settled.
     is_at_source: Option<bool>,
     has_word_for_source: bool,
+    has_kept_run: bool,
     power_cuts: u8,
 }
 
@@ -106,12 +112,14 @@ impl Host {
             is_marked: false,
             is_reclaimed: false,
             disk: own(case.has_disk),
+            has_blank: false,
             is_mounted: true,
             state: own(case.has_state),
             has_variables: case.is_source,
             has_crossed: false,
             is_at_source: None,
             has_word_for_source: false,
+            has_kept_run: false,
             power_cuts: 0,
         }
     }
@@ -195,6 +203,11 @@ impl Host {
     fn arrive(&mut self, progress: u8, goes_on: bool) {
         let Case { has_state, is_awkward: was_defined, .. } = self.case;
         match (progress, goes_on) {
+            (0, _) if self.case.has_disk && self.ledger().blanks.is_empty() => {
+                let (path, format, place, directory, boot) = Default::default();
+                self.append(Entry::Making(vec![Blank { path, format, place, directory, boot }]));
+                (self.is_marked, self.has_blank, self.progress) = (was_defined, true, Some(0));
+            }
             (0, _) => self.append(Entry::Arriving(Arriving {
                 id: id(),
                 source: "a".into(),
@@ -208,16 +221,23 @@ impl Host {
                 (self.qemu, self.state) =
                     (Some(false), if has_state { File::Named } else { File::Absent })
             }
-            (2, true) => self.is_blocked = [true, was_defined || has_state],
-            (3, true) => self.append(Entry::Finishing),
-            (4, true) if was_defined && has_state => {
-                self.append(Entry::Unwritten(vec![("vars".into(), (0, 0))]))
+            (2, true) => {
+                (self.has_blank, self.is_blocked) = (false, [true, was_defined || has_state]);
+                self.append(Entry::Blanks(Vec::new()));
+            }
+            (3, true) => {
+                let variables = has_state.then(|| ("vars".into(), (0, 0)));
+                self.append(Entry::Finishing(Vec::from_iter(variables)));
             }
             (4, true) => self.is_expected = !was_defined,
             (5, true) => {
                 self.is_moves_definition = true;
                 self.definition =
                     if was_defined { Definition::Lasting } else { Definition::Fleeting };
+            }
+            (6, true) if self.ledger().run.is_none() => {
+                self.append(Entry::MayRun(true));
+                self.progress = Some(6);
             }
             (6, true) => {
                 (self.has_variables, self.has_crossed, self.qemu) = (true, true, Some(true))
@@ -290,9 +310,7 @@ impl Host {
         let named = |file| if file == File::Aside { File::Named } else { file };
         match step {
             Step::KeepFleeting => self.make_lasting(),
-            Step::Undefine | Step::WithdrawFleeting | Step::RetireUnwritten
-                if self.qemu.is_none() =>
-            {
+            Step::Undefine | Step::WithdrawFleeting if self.qemu.is_none() => {
                 self.undefine();
                 self.is_expected = false;
             }
@@ -315,6 +333,8 @@ impl Host {
                 self.ledgers = vec![self.ledger().clone()];
                 (self.is_marked, self.is_reclaimed) = (false, false);
             }
+            Step::RemoveBlanks => self.has_blank &= !self.is_mounted,
+            Step::KeepRun => self.has_kept_run = true,
             Step::KeepWord => self.has_word_for_source = true,
             Step::Retire if !self.ledger().arrival.as_ref().unwrap().is_hosts_own => {
                 self.undefine()
@@ -346,7 +366,11 @@ impl Host {
             Step::KeepWord | Step::Retire => Entry::Withdrawn,
             Step::EndDoubt if self.qemu == Some(true) => Entry::Kept,
             Step::EndDoubt => Entry::DoubtEnded,
-            Step::RetireUnwritten | Step::NoteWritten => Entry::VariablesSettled,
+            Step::NoteWritten => Entry::VariablesSettled,
+            Step::ForgetHalfCopy => Entry::HalfCopied(false),
+            Step::RemoveBlanks if self.is_mounted => Entry::Blanks(Vec::new()),
+            Step::RemoveBlanks => Entry::Blanks(self.ledger().blanks.clone()),
+            Step::KeepRun => Entry::RunKept,
             Step::Discard => Entry::Discarded,
             Step::NoteReturn | Step::LeaveToCaller => {
                 unreachable!("the model has no caller, and no operator who removes a blocker")
@@ -476,11 +500,18 @@ impl Host {
             Seen { is_known: false, is_active: false, is_running: false, is_held: false, ..seen },
         );
         match () {
-            () if can_start && !is_safe => Err(Broken::Startable),
+            () if can_start && (!is_safe || self.has_blank) => Err(Broken::Startable),
             () if self.case.has_state && self.state == File::Absent && has_only_state => {
                 Err(Broken::LostState)
             }
             () if self.has_word_for_source && self.has_crossed => Err(Broken::FalseWord),
+            () if !is_source
+                && self.has_crossed
+                && !self.has_kept_run
+                && self.ledger().run.is_none() =>
+            {
+                Err(Broken::ForgottenRun)
+            }
             () if is_idle && next(None, self.ledger(), seen).is_some() => Err(Broken::Overlooked),
             () if self.progress.is_none() && !self.clone().comes_to_rest() => {
                 Err(Broken::Unsettled)
@@ -506,22 +537,29 @@ impl Host {
         {
             return self.is_marked && self.ledger().is_away();
         }
-        let is_as_wanted = match (is_source, is_ours) {
-            (true, true) => {
-                is_defined
-                    && self.has_autostart
-                    && (self.disk == File::Named) == has_disk
-                    && (self.state == File::Named) == has_state
-            }
-            (true, false) => {
-                !is_defined
-                    && (self.state == File::Absent || keeps_definition)
-                    && (self.disk != File::Named || is_awkward)
-            }
-            (false, true) => !has_state || self.state == File::Named,
-            // A definition of the host's own keeps the files that it names.
-            (false, false) => is_defined && is_awkward || !is_defined && self.state == File::Absent,
-        };
+        // Whoever defines a guest that lacks its variables cannot start it.
+        if !is_source && is_ours && has_state && !self.has_variables {
+            return self.is_marked;
+        }
+        let is_as_wanted = !self.has_blank
+            && match (is_source, is_ours) {
+                (true, true) => {
+                    is_defined
+                        && self.has_autostart
+                        && (self.disk == File::Named) == has_disk
+                        && (self.state == File::Named) == has_state
+                }
+                (true, false) => {
+                    !is_defined
+                        && (self.state == File::Absent || keeps_definition)
+                        && (self.disk != File::Named || is_awkward)
+                }
+                (false, true) => !has_state || self.state == File::Named,
+                // A definition of the host's own keeps the files that it names.
+                (false, false) => {
+                    is_defined && is_awkward || !is_defined && self.state == File::Absent
+                }
+            };
         is_as_wanted
             && !(self.is_blocked[0] || self.is_marked || self.is_reclaimed)
             && departure.is_none()
@@ -569,8 +607,8 @@ fn each_sync_in_the_pause_is_needed() {
     let entries: [fn(&Entry) -> bool; 4] = [
         |entry| matches!(entry, Entry::Pausing),
         |entry| matches!(entry, Entry::HandedOver),
-        |entry| matches!(entry, Entry::Finishing),
-        |entry| matches!(entry, Entry::Unwritten(_)),
+        |entry| matches!(entry, Entry::Finishing(_)),
+        |entry| matches!(entry, Entry::MayRun(_)),
     ];
     for (index, unsynced) in entries.into_iter().enumerate() {
         assert!(explore(unsynced, true).is_err(), "entry {index} needs none");

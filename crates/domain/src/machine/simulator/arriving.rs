@@ -64,6 +64,8 @@ pub struct Arriving {
     /// Whether the domain has a QEMU that a tenant has started.
     pub has_later_qemu: bool,
     was_restarted: bool,
+    /// Whether QEMU says which of its disks are active, as since 10.0.
+    pub tells_activation: bool,
 
     // What no agent can see.
     pub is_used: bool,
@@ -83,6 +85,7 @@ impl Arriving {
             is_blocked,
             has_later_qemu: false,
             was_restarted: false,
+            tells_activation: true,
             is_used: false,
             is_suspended: false,
         }
@@ -176,6 +179,13 @@ impl Arriving {
 
     pub fn break_seal(&mut self) {
         self.status.iter_mut().for_each(|status| status.has_seal = false);
+    }
+
+    /// QEMU refuses a tenant's resume, since another program has a disk.
+    pub fn refuse_a_resume(&mut self) {
+        if self.is_up() && self.qemu == Qemu::Paused && !self.is_used {
+            self.break_seal();
+        }
     }
 
     /// libvirtd dies when QEMU has had its `cont`, and nothing has been saved or told.

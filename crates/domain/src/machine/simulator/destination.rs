@@ -34,7 +34,7 @@ pub struct Attempt {
     pub step: Step,
     /// `None` while the step's call has yet to be made.
     pub answer: Option<Answer>,
-    /// Whether a tenant had suspended the guest before it began, and the seal shows that.
+    /// Whether a tenant had suspended the guest before it began, and the seal and QEMU show that.
     must_not_resume: bool,
 }
 
@@ -70,7 +70,8 @@ pub struct Destination {
     is_undefined: bool,
     pub has_passed_checks: bool,
     pub has_lost_power: bool,
-    pub was_refused: bool,
+    /// Whether its disk says that the guest may have run.
+    pub remembers_run: bool,
     pub was_resumed: bool,
     pub has_disks: bool,
     pub steps: Vec<Step>,
@@ -81,8 +82,10 @@ impl Destination {
         let ledger = Ledger { stays_paused, is_sealed: !dice.one_in(5), ..Ledger::default() };
         let (is_inherited, engine) =
             (dice.one_in(5), Some(Handover::default().carried_by(carrier)));
+        let mut host = Arriving::prepared(ledger.is_sealed, !is_inherited);
+        host.tells_activation = !dice.one_in(4);
         Self {
-            host: Arriving::prepared(ledger.is_sealed, !is_inherited),
+            host,
             ledger,
             step: Handed::Receiving,
             agent: Some(Agent { engine, has_job: true, has_all_events: true, ..Agent::default() }),
@@ -97,7 +100,7 @@ impl Destination {
             is_undefined: false,
             has_passed_checks: false,
             has_lost_power: false,
-            was_refused: false,
+            remembers_run: false,
             was_resumed: false,
             has_disks: true,
             steps: Vec::new(),
@@ -224,7 +227,8 @@ impl Destination {
     }
 
     fn begin(&mut self, goal: Goal) {
-        let must_not_resume = self.host.is_suspended && self.ledger.is_sealed;
+        let must_not_resume =
+            self.host.is_suspended && self.ledger.is_sealed && self.host.tells_activation;
         self.agent().attempts.push(Attempt {
             goal,
             step: Step::Start,
@@ -265,6 +269,9 @@ impl Destination {
         let call = attempt.step.call();
         if call == Call::Resume && attempt.must_not_resume && self.host.is_suspended {
             return Err(Promise::StaysSuspended);
+        }
+        if call == Call::Resume && !(self.has_passed_checks || self.host.is_used) {
+            return Err(Promise::ProvenDisks);
         }
         let answer = self.make(call, dice).unwrap_or_else(Answer::Failed);
         dice.tell("the destination", (attempt.goal, attempt.step, answer));
@@ -341,7 +348,16 @@ impl Destination {
     fn make(&mut self, call: Call, dice: &mut Dice) -> Result<Answer, Fault> {
         let nothing = |_: &mut Arriving| Ok(());
         match call {
-            Call::Record(_) if dice.strikes() => return Err(Fault::Refused),
+            Call::Record(_) | Call::Remember { .. } if dice.strikes() => {
+                return Err(Fault::Refused);
+            }
+            Call::Remember { may_run } => self.remembers_run = may_run,
+            Call::AskDisks => {
+                return self.ask(dice, None, |host| match host.is_alive() {
+                    true => Ok(Answer::AreActive(host.is_used && host.tells_activation)),
+                    false => Err(Fault::Refused),
+                });
+            }
             Call::Record(entry) => self.ledger = self.ledger.with(entry),
             Call::Connect
             | Call::CarryEvents
@@ -405,7 +421,6 @@ impl Destination {
                 let resumed = self.ask(dice, Some(Late::Resume), Arriving::resume);
                 if resumed == Err(Fault::Refused) {
                     self.host.break_seal();
-                    self.was_refused = true;
                     self.agent().refusals += 1;
                 }
                 resumed?;

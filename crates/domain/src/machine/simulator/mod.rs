@@ -49,6 +49,10 @@ enum Promise {
     Defined,
     /// A guest that a tenant has suspended is not resumed.
     StaysSuspended,
+    /// A move completes only if its guest has run on the destination, or was paused before.
+    TrueOutcome,
+    /// A destination that has resumed the guest can say so after a power cut.
+    RunIsRemembered,
     /// A move is in doubt only after a fault.
     NoNeedlessDoubt,
     /// Once the faults end, so does the move, and no guest is left paused that should not be.
@@ -213,7 +217,11 @@ fn finds_a_false_witness() {
         // SO10.
         (OneCopy, |seen| Evidence { is_startable: false, ..seen }),
         (StaysSuspended, |seen| Evidence { has_seal: None, ..seen }),
-        (NoLostGuest, |seen| Evidence { has_seal: Some(false), ..seen }),
+        // DR8.
+        (TrueOutcome, |seen| Evidence {
+            events: seen.has_seal.filter(|is_intact| !is_intact).map(|_| true).or(seen.events),
+            ..seen
+        }),
         (NoNeedlessDoubt, |seen| Evidence { events: None, ..seen }),
     ];
     for (index, (promise, tamper)) in cases.into_iter().enumerate() {

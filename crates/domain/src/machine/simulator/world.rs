@@ -171,10 +171,16 @@ impl World {
             // An upgrade has ended the agent that prepared an inherited move.
             (
                 source.listed == Listed::Held
-                    && !(self.dice.has_had_fault || self.destination.is_inherited),
+                    && !(self.dice.has_had_fault || destination.is_inherited),
                 Promise::NoNeedlessDoubt,
             ),
             (here.is_edited && here.definition.is_none(), Promise::Defined),
+            (
+                destination.step == Arrival::Completed
+                    && !(is_used || destination.ledger.stays_paused),
+                Promise::TrueOutcome,
+            ),
+            (destination.was_resumed && !destination.remembers_run, Promise::RunIsRemembered),
         ]
         .into_iter()
         .try_for_each(|(is_broken, promise)| if is_broken { Err(promise) } else { Ok(()) })
@@ -195,13 +201,9 @@ impl World {
         let keeps_definition =
             here.is_edited || here.qemu.is_some() || source.record.ledger.keeps_definition;
 
-        // A refused resume that went unrecorded leaves just what a tenant's resume and suspend do.
-        let looks_suspended = destination.was_refused && ledger.is_sealed;
         let is_stuck_there = match there.qemu {
             Qemu::Incoming => true,
-            Qemu::Paused => {
-                !(here.is_suspended || ledger.stays_paused || there.is_used || looks_suspended)
-            }
+            Qemu::Paused => !(here.is_suspended || ledger.stays_paused || there.is_used),
             _ => false,
         };
         let is_barred_there = ledger.is_settled && there.is_alive() && there.is_blocked;
@@ -491,6 +493,10 @@ impl World {
         let (destination, roll) = (&mut self.destination, self.dice.below(8));
         let host = &mut destination.host;
         let words = match kind {
+            0 if roll < 2 => {
+                host.refuse_a_resume();
+                "QEMU refuses a tenant's resume, if there is one"
+            }
             0 | 1 => {
                 let command = self
                     .dice

@@ -20,7 +20,6 @@ use super::estimate::in_units;
 use super::long_reads::write_stamp;
 use super::occupant::Occupant;
 use super::space::{Copy, thin_volume};
-use crate::Libvirt;
 use crate::durable::rename;
 use crate::inventory::real_paths::{follow, read_header};
 use crate::inventory::users::users;
@@ -68,7 +67,8 @@ pub(crate) enum Place {
     Seeded,
     /// A file that reads as zeros. A failed copy removes it, as it does a new one.
     BlankFile,
-    /// A device, or what an operator or the proxy's caller has given the copy. It is never removed.
+    /// A device or file that the agent could not make anew, or what the proxy's caller has given the copy. It
+    /// keeps its name, and is never removed.
     Given,
 }
 
@@ -225,7 +225,7 @@ impl Target {
             return Ok(Self::vacant(wanted, real, Place::Missing, Some(Obstacle::OldCopy)));
         }
         let has_bitmaps = !is_ordered && header.has_removable_bitmaps()?;
-        let place = if is_replaceable && !is_vouched { Place::BlankFile } else { Place::Given };
+        let place = if is_replaceable && !is_ordered { Place::BlankFile } else { Place::Given };
         let is_empty_overlay = header.has_backing_file();
         // A raw disk may be a slice of its file or device.
         let size = occupant.bytes()?;
@@ -426,23 +426,6 @@ impl Target {
         }
         let file = File::options().write(true).custom_flags(libc::O_NOFOLLOW).open(&self.real)?;
         file.set_len(self.wanted.bytes.saturating_add(bytes))
-    }
-
-    /// Whether nobody has written to its file, or put another there, since it was made blank.
-    pub fn is_as_made(&self) -> bool {
-        write_stamp(&self.real).is_ok_and(|stamp| self.blank_at == Some(stamp))
-    }
-
-    /// Removes a file that was made for a copy which never began.
-    pub fn remove_if_unused(&self, libvirt: &Libvirt) -> io::Result<()> {
-        let Some(made) = &self.found else { return Ok(()) };
-        let mut connection = libvirt.connect().map_err(io::Error::other)?;
-        if users(&mut connection, &self.wanted.path, Some(made), false)?.is_empty()
-            && Alone::new(&self.real, &self.wanted.format, false).contents()? == Contents::Zeros
-        {
-            fs::remove_file(&self.real)?;
-        }
-        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The files and devices into which a destination copies disks.
 
+mod blanks;
 pub(crate) mod config_drive;
 pub(crate) mod copy_targets;
 pub(crate) mod estimate;

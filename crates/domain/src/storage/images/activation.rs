@@ -38,6 +38,12 @@ pub fn forestall_abort(connection: &mut Connection, domain: &Domain) -> Result<(
     }
 }
 
+/// Whether QEMU says that every block node is active. One before 10.0 says that of none.
+pub fn are_active(connection: &mut Connection, domain: &Domain) -> Result<bool, Error> {
+    let nodes = connection.qmp(domain, "query-named-block-nodes", json!({ "flat": true }))?;
+    Ok(nodes.as_array().is_some_and(|nodes| nodes.iter().all(|node| node["active"] == true)))
+}
+
 /// Activates one writable block node.
 pub fn activate_node(
     connection: &mut Connection,

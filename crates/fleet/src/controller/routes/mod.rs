@@ -16,7 +16,7 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::{Extension, Router};
-use decant_api::agent::FailedCheck;
+use decant_api::agent::{Arrival, FailedCheck};
 use decant_api::cleaning::{CleanHost, Cleaned};
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
@@ -338,7 +338,20 @@ async fn resolve_vm(
     {
         return Ok(leader.command(&host, async |agent| agent.tidy(id, &tidy).await).await?);
     }
-    let (Vm { spec, host, .. }, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
+    let (held, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
+    if let Some((host, id)) =
+        leader.read(|fleet| fleet.witness_of(&held)).filter(|_| release.resume)
+    {
+        let word = match leader.ask(&host, async |agent| agent.arrival(id).await).await {
+            // An agent of 0.4.0 tells only the move's source, and keeps no such word across a boot.
+            Err(decant_http::Error::Refused(problem)) if problem.kind == ProblemKind::Forbidden => {
+                Some(Arrival::Unknown)
+            }
+            word => word.ok(),
+        };
+        Fleet::check_word(&held.spec.name, host, word)?;
+    }
+    let Vm { spec, host, .. } = held;
     leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?;
     // A destination that does not hear the verdict now is told again.
     for (host, id, tidy) in leader.read(|fleet| fleet.verdicts_on(&spec.name)) {

@@ -12,3 +12,4 @@ pub(super) mod repairs;
 pub(super) mod retired;
 pub(super) mod transfers;
 pub(super) mod verdicts;
+mod witness;

@@ -276,8 +276,8 @@ fn an_agent_is_as_its_document_says() {
         let images = api.call("POST /v2/disks", leaving);
         let disks = json!({ "attempt": coming, "images": images });
         api.call("POST /v2/incoming-disks", disks);
-        // Only another host may ask these.
-        api.exchange("GET /v2/migrations/5/arrival", NONE, 403);
+        api.call("GET /v2/migrations/5/arrival", NONE);
+        // Only another host may ask this.
         api.exchange("POST /v2/granted-disks", json!({ "uuid": "1", "images": [] }), 403);
         api.call("DELETE /v2/disks/5", NONE);
         // Nobody listens there, so it is still trying to connect.
