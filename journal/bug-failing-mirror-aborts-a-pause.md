@@ -10,6 +10,6 @@
 
 **Cost.** Such a move's error names only a full disk or an I/O error.
 
-**Not covered.** Under QEMU's stream libvirt starts the mirror, and has it end at an error.
+Under QEMU's stream libvirt starts the mirror, and has it end at an error. That aborted QEMU 10.0 too, so the stream no longer copies such a disk. A domain that has one, and that the engine cannot carry, blocks a drain.
 
 **Test.** `disks/mirror-fails-in-a-suspend.sh`.

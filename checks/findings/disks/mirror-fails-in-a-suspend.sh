@@ -1,12 +1,18 @@
 #!/bin/bash
-# mirror-fails-in-a-suspend.sh: a local disk has an I/O thread. A pause of its guest waits for the mirror's requests, and the destination then dies.
+# mirror-fails-in-a-suspend.sh [by-stream]: a local disk has an I/O thread. A pause of its guest waits for the mirror's requests, and the destination then dies.
 # The source's QEMU must live. Whether a job that ends then aborts it is a race between its own threads, so there are several rounds.
+# libvirt's own mirror ends at an error, so QEMU's stream must be refused.
+export TRUST=1
 # shellcheck source=lib/rig.sh
 . "$(dirname "$0")/lib/rig.sh"
 host a; host b
 on a qemu-img create -q -f qcow2 "$IMAGES/web" 64M
 boot a web "$(drive 0 qcow2 "$IMAGES/web" "iothread='1'")" "<iothreads>1</iothreads>"
 fleet a b; source=$(qemu_pid a web)
+if [ -n "$CARRIER_MARK" ]; then
+    migrate web b; grep -q 'vda has an I/O thread' "$W/outcome" || bug "QEMU's stream is not refused"
+    fine "it is refused"
+fi
 for round in 1 2 3 4; do
     hold web Precopy
     await 60 decant vm migrate web --to b --no-wait || fail "the move"

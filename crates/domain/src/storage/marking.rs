@@ -73,10 +73,10 @@ impl Libvirt {
         let drives = drives.transpose().map_err(text)?.unwrap_or_default();
         let lineages = lineage::of_domain(&marks.storage, (libvirt, domain)).map_err(text)?;
         let mut mark = |path: PathBuf, there, handling: Handling| {
-            if let Handling::Copied { disk, is_top_only: false, .. } = &handling
+            if let Handling::Copied { disk, is_top_only, .. } = &handling
                 && carrier == MigrationEngine::Libvirt
             {
-                check_whole_read((disk, &path))?;
+                check_stream_copies((disk, &path), *is_top_only)?;
             }
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
@@ -303,6 +303,19 @@ pub(crate) fn find_originals(marks: &Marks, marked: &[Marked]) -> io::Result<Vec
         }
     }
     Ok(originals)
+}
+
+/// Fails if libvirt's own mirror of a disk could harm its source.
+fn check_stream_copies((disk, path): (&Disk, &Path), is_top_only: bool) -> Result<(), String> {
+    // See `journal/bug-failing-mirror-aborts-a-pause.md`.
+    if disk.io_thread.is_some() {
+        return Err(format!(
+            "its disk {} has an I/O thread, so QEMU can abort if libvirt's copy of it fails in a \
+             pause; let the engine carry the domain, or restart it without that thread",
+            disk.target
+        ));
+    }
+    if is_top_only { Ok(()) } else { check_whole_read((disk, path)) }
 }
 
 #[cfg(test)]
