@@ -21,7 +21,7 @@ fi
 await 60 advances b web || fail "it does not run on b"
 ! has completed || await 60 eval "! in_ledger b ." || fail "b does not end the move"
 # A source that still follows its caller's move would discard its copy on b's word.
-! has local || { for it in "${AGENT[a]}" $proxy $(cat /proc/$proxy/task/*/children); do end "$it"; done; start_agent a; }
+! has local || { for it in "${AGENT[a]}" $proxy $(cat /proc/"$proxy"/task/*/children); do end "$it"; done; start_agent a; }
 power_off b; power_on b; ip neighbour flush all; on a ip neighbour flush all; start_agent b
 await 90 listed web held || fail "no held copy: $(decant vm list)"
 resolve=(decant vm resolve web --resume); ! has local || resolve=(on a "${resolve[@]}" --local="$W/a/agent.toml")
