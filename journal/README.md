@@ -707,3 +707,10 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-CL6](bug-moves-edits-reach-the-definition.md). What a move had added to the running domain reached its definition.
 - [A call was refused for a domain that a busy agent had yet to list](bug-call-before-the-scan.md).
 - [R7-TL9](bug-unasked-postcopy.md). `decant migration postcopy` started a postcopy that the proxy's caller had not allowed.
+- [A guest that was saved or shut down in a move was called `failed`](bug-saved-guest-is-called-failed.md).
+- [A move turned autostart on again after a tenant had turned it off](bug-autostart-comes-back.md).
+- [A move's end never came while `/var` was full](bug-full-disk-hangs-a-moves-end.md).
+- [Failed moves left a disk under its own name, and the host started the guest on it](bug-failed-move-leaves-a-disk.md).
+- [A lost guest started with the template's UEFI variables](bug-lost-guest-starts-on-template-variables.md).
+- [`vm resolve --resume` dropped writes that the destination could have told of](bug-resume-drops-the-destinations-writes.md).
+- [A move was `completed`, and its guest had never run](bug-completed-guest-never-ran.md).
