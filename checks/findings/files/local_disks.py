@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -119,12 +120,13 @@ class VolumeHost(Host):
         self.sync()
 
     def slow_writes(self, are_slow: bool) -> None:
-        self.path("/run/stalled-writes").unlink(missing_ok=True)
         self.sh(f"{'touch' if are_slow else 'rm -f'} /run/slow-writes")
 
     def stall_writes(self) -> None:
-        """Lasts until `slow_writes`."""
-        self.path("/run/stalled-writes").touch()
+        """For 3 s, since a move rightly gives up after a pause of 10."""
+        flag = self.path("/run/stalled-writes")
+        flag.touch()
+        threading.Timer(3, flag.unlink, kwargs={"missing_ok": True}).start()
 
     @contextmanager
     def between_passes(self) -> Iterator[None]:

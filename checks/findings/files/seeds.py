@@ -9,6 +9,7 @@ KEEP=DIRECTORY saves the logs of a wrong move. ONLY='3 7' makes only the moves o
 
 import os
 import random
+import signal
 import sys
 import uuid
 from collections import Counter, defaultdict
@@ -59,6 +60,14 @@ def share_boot_id(hosts: list[VolumeHost]) -> None:
             (host.root / "boot_id").write_text(f"{boot_id}\n")
             host.boot(agent=True, proxy=False)
         await_reports()
+
+
+def clear_wreck(domain: Writer) -> None:
+    """So that a QEMU that hangs, or a libvirtd that has crashed, does not fail the next domain too."""
+    for host in domain.hosts:
+        if pid := host.qemu(domain.name):
+            os.kill(pid, signal.SIGKILL)
+        host.revive()
 
 
 def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
@@ -151,6 +160,8 @@ def play(stories: Iterable[Story], seed: int, tally: dict[str, Counter[str]], st
         requests += domain.ledger.requests
         if wrong and stops_at_first:
             break
+        if ending == "wrong":
+            clear_wreck(domain)
         domain.remove(hosts)
     print("requests that the guests saw succeed:", requests)
     return wrong
