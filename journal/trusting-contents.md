@@ -33,6 +33,8 @@ The bitmap is on the node through which the guest reaches the disk. A snapshot a
 | Listen for libvirt's events | They are lost while libvirtd restarts, and a disk snapshot with no metadata raises none of its own. |
 | libvirt's count of the nodes that it has made, in its status file | **Taken.** It only rises, outlasts libvirtd, and needs no event. While it stands still and no block job runs, every write of QEMU's passes the top node, so the bitmap stays there. |
 
+**A wrong guess (SK3):** that this covers a filter. `virsh blockresize` acts on the format node and makes none, so the bitmaps on a filter miss a shrink. The seeds' soak found that. A move now always compares a disk that has a filter.
+
 A backup makes a node too, so a nightly backup has the seed compared again. That is off the drain's clock, unless the move comes first.
 
 ## Other writers

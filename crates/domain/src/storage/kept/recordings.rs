@@ -5,7 +5,7 @@
 //!
 //! - What passes it by while the block graph is another, as under a snapshot. libvirt counts each new node.
 //! - What a shrink takes away. A second bitmap, which records nothing, has only the disk's last bits set, and a
-//!   shrink clears them.
+//!   shrink clears them. No bitmap on a filter sees a shrink, so a move compares such a disk.
 //! - What other processes write to the disk's files. A [`WriterWatch`] sees those.
 //!
 //! A watch ends with its agent, so the recordings are in the agent's memory. A marker on a tmpfs tells the next
@@ -171,7 +171,8 @@ pub(super) fn begin(
 ) -> Result<Need, SeedError> {
     let (qemu, shapes) =
         (qemu_of(domain).ok_or(SeedError::Ended)?, shapes_of((connection, domain), disks)?);
-    let can_prove = is_seed_watched && shapes.iter().all(|shape| shape.nodes_made.is_some());
+    let can_prove = is_seed_watched
+        && shapes.iter().all(|shape| shape.nodes_made.is_some() && !shape.is_filter);
     let watch = watch(connection, disks).unwrap_or_else(|error| {
         tracing::warn!(vm = domain.name, %error, "its move will compare its seeds");
         None
@@ -270,6 +271,7 @@ fn shape_in<'a>(
         bytes: node["image"]["virtual-size"].as_u64()?,
         images: disk.numbered.iter().map(|(number, _)| *number).collect(),
         nodes_made,
+        is_filter: !["raw", "qcow2", "file"].contains(&node["drv"].as_str()?),
     };
     Some((shape, &node["dirty-bitmaps"]))
 }

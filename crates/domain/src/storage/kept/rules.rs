@@ -29,7 +29,7 @@ pub(super) enum Doubt {
     Graph,
     #[error("another process has had one of its disks' files open for writing")]
     OtherWriter,
-    #[error("not every writer of its disks or their seeds can be watched")]
+    #[error("not every change of its disks or their seeds can be watched")]
     Unwatched,
 }
 
@@ -76,6 +76,8 @@ pub(super) struct Shape {
     pub images: Vec<u32>,
     /// See [`decant_libvirt::Status::nodes_made`]. A snapshot that has been committed shows only here.
     pub nodes_made: Option<u64>,
+    /// Whether that node is a filter, as for `copy_on_read`. A resize passes it by.
+    pub is_filter: bool,
 }
 
 /// What a source's QEMU shows of a disk whose writes were being recorded.
@@ -199,7 +201,14 @@ mod tests {
     #[test]
     fn a_bitmap_counts_only_if_nothing_about_its_disk_has_changed() {
         let (target, node) = ("vda".into(), "one".into());
-        let then = Shape { target, node, bytes: 1, images: vec![1], nodes_made: Some(1) };
+        let then = Shape {
+            target,
+            node,
+            bytes: 1,
+            images: vec![1],
+            nodes_made: Some(1),
+            is_filter: false,
+        };
         let changes: [fn(&mut Recorded); 10] = [
             |now| now.is_same_qemu = false,
             |now| now.has_block_job = true,

@@ -32,6 +32,8 @@ enum Kind {
     Overlay,
     /// A qcow2 image whose first MiB is compressed.
     Compressed,
+    /// A qcow2 image under the filter of `copy_on_read`.
+    Filtered,
     /// A raw device, as a logical volume is.
     Volume,
 }
@@ -59,7 +61,7 @@ impl Site {
         )?;
         let make = match kind {
             Kind::Raw => format!("cp {all} web"),
-            Kind::Qcow2 => format!("qemu-img convert -O qcow2 {all} web"),
+            Kind::Qcow2 | Kind::Filtered => format!("qemu-img convert -O qcow2 {all} web"),
             Kind::Compressed => format!(
                 "qemu-img convert -O qcow2 {all} web; qemu-io -f raw -c 'write -P 9 0 1M' {all}
                  qemu-io -c 'discard 0 1M' -c 'write -c -P 9 0 1M' web"
@@ -89,8 +91,10 @@ impl Site {
         hosts.locally("a", &make)?;
         let format = if matches!(kind, Kind::Raw | Kind::Volume) { "raw" } else { "qcow2" };
         let (source, key) = if kind == Kind::Volume { ("block", "dev") } else { ("file", "file") };
-        let disk =
-            format!("<driver type='{format}' discard='unmap'/><source {key}='{LOCAL}/web'/>");
+        let filter = if kind == Kind::Filtered { "copy_on_read='on'" } else { "" };
+        let disk = format!(
+            "<driver type='{format}' discard='unmap' {filter}/><source {key}='{LOCAL}/web'/>"
+        );
         hosts.boot_from("web", (source, &disk), "", "")?;
         hosts.start_agents(&["web"]).map(|()| Self { hosts, format })
     }
@@ -396,17 +400,22 @@ fn without_its_bitmap_a_seed_is_compared() {
     sound(loses_its_bitmap);
 }
 
-fn shrinks(setting: Setting<'_>) -> Result<()> {
+fn shrinks(kind: Kind, setting: Setting<'_>) -> Result<()> {
     let tenant = format!(
         "for size in 100M 256M; do virsh blockresize web vda $size; truncate -s $size {}; done",
         reference()
     );
-    is_compared_after(Kind::Qcow2, &tenant, setting)
+    is_compared_after(kind, &tenant, setting)
 }
 
 #[test]
 fn after_a_shrink_and_a_growth_a_seed_is_compared() {
-    sound(shrinks);
+    sound(|setting| shrinks(Kind::Qcow2, setting));
+}
+
+#[test]
+fn after_a_shrink_and_a_growth_under_a_filter_a_seed_is_compared() {
+    sound(|setting| shrinks(Kind::Filtered, setting));
 }
 
 /// A script that writes 1 MiB into the raw disk through descriptor 7, past QEMU, and then runs `last`.
@@ -589,17 +598,21 @@ fn a_seed_that_someone_has_written_to_is_compared() {
     sound(is_damaged);
 }
 
+/// The pass is a refresh, which no comparison follows.
 fn is_damaged_in_a_pass(setting: Setting<'_>) -> Result<()> {
     let site = Site::start(Kind::Raw, setting, "")?;
-    site.decant("host drain a --prepare --bandwidth 160mbit --no-wait")?;
+    site.prepare()?;
+    site.decant("host drain a --prepare --bandwidth 120mbit")?;
     // The file grows until the pass has ended.
     let blocks = || anyhow::Ok(site.run("b", "stat -c %b web.decant-partial-*")?.parse::<u64>()?);
-    site.hosts
-        .0
-        .retry("the copy to begin", || (blocks()? > 0).then_some(()).context("it is empty"))?;
-    site.run("b", "echo stray | dd of=$(ls web.decant-partial-*) bs=1M seek=200 conv=notrunc")?;
-    ensure!(blocks()? * 512 < DATA_MIB * MIB, "the pass has ended too soon");
-    site.decant("preparation watch")?;
+    let (before, all) = (blocks()?, reference());
+    site.request("a", &format!("write -s {all} {DATA_MIB}M 100M"))?;
+    let has_begun = || (blocks()? > before).then_some(()).context("it has not grown");
+    site.hosts.0.retry("the refresh to begin", has_begun)?;
+    site.run("b", "echo stray | dd of=$(ls web.decant-partial-*) bs=1M seek=250 conv=notrunc")?;
+    ensure!((blocks()? - before) * 512 < 100 * MIB, "the pass has ended too soon");
+    let has_ended = || site.run("b", &format!("cmp -n 228M web.decant-partial-* {all}"));
+    site.hosts.0.retry("the refresh to end", has_ended)?;
     ensure!(site.migrate("b")? <= LITTLE);
     Ok(())
 }
@@ -706,6 +719,6 @@ planted! {
     planted_trust_in_a_changed_seed: "ChangedSeedTrusted", "the copy is wrong", is_damaged;
     planted_trust_in_a_seed_that_changed_in_a_pass: "ChangedSeedTrusted", "the copy is wrong", is_damaged_in_a_pass;
     planted_trust_in_a_lost_bitmap: "LostBitmapTrusted", "the copy is wrong", loses_its_bitmap;
-    planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", shrinks;
+    planted_trust_in_a_shrunk_disk: "ShrunkDiskTrusted", "the copy is wrong", |setting| shrinks(Kind::Qcow2, setting);
     planted_forgotten_loan: "LentSeedForgotten", "has the real name", is_refused_late;
 }
