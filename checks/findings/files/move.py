@@ -278,7 +278,9 @@ class Move:
             said = self.source.sh(local, check=False) if self.source.has_proxy else sh(f"{DECANT} {how}", check=False)
             say("   ", how, "->", said)
             # A guest that arrived paused has printed nothing, and belongs to its destination all the same.
-            self.is_called_stale |= "discard it" in said and (self.plan.is_paused or self.plan.option == "--suspend")
+            # So does one whose destination has lost power just as it was to resume it.
+            is_cut_at_resume = self.destination in self.dark and FINISH in self.calls_seen
+            self.is_called_stale |= "is stale" in said and (self.plan.is_paused or self.plan.option == "--suspend" or is_cut_at_resume)
             time.sleep(1)
             return False
         moves = [it for host in self.hosts.values() for it in host.report()["migrations"] if it["vm"] == self.name]

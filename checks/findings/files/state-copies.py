@@ -6,6 +6,7 @@
     power-cut       out of another domain's reach while the source is in doubt, and gone once the controller has told it
     lost-power      still in place on a destination that has lost power after Finish, since they may be the newest, and gone once the source is resumed
     committed       on the destination's disk by the commit, on a file system that does not write a file's data when it replaces another
+    rewritten       whole after a power cut on such a file system, though swtpm has just replaced the file of a guest that has arrived
     edited          not on a source whose definition was edited after the pause
     ownerless       the doctor lists those that an earlier release has left
 """
@@ -127,7 +128,12 @@ def lost_power():
     if has_changed:
         return [f"the destination has {web.state_files(b)}, not {before}"]
     controller.send_signal(signal.SIGCONT)
-    wait(lambda: "resumed" in sh(f"{DECANT} vm resolve web --resume", check=False), 90, "the source to be resumed")
+    # b says that the guest may have run, so the source is resumed only without it.
+    b.kill("agent")
+    resume = f"{DECANT} host remove b; {DECANT} vm resolve web --resume"
+    wait(lambda: "resumed" in sh(resume, check=False), 90, "the source to be resumed")
+    b.revive()
+    wait(lambda: "added" in sh(f"{DECANT} host add b {b.ip}:7401 && echo added", check=False), 60, "the controller to add b")
     return left_on(b, web) + restart(web)
 
 
@@ -143,6 +149,20 @@ def committed():
     b.forget_unsynced()
     kept = b.path(web.tpm).read_bytes()
     return [f"after a power cut the TPM's file has {len(kept)} other bytes, not the guest's {len(keys)}"] * (kept != keys)
+
+
+def rewritten():
+    _, b, _, web = start_fleet()
+    sh(f"mount -n -o remount,noauto_da_alloc {b.root}/image {b.root}/disk")
+    assert "completed" in sh(f"{DECANT} vm migrate web --to b")
+    keys = b.path(web.tpm).read_bytes()
+    # As swtpm does at each write. Any later sync commits the new name.
+    b.sh(f"cat {web.tpm} >{web.tpm}.new; mv {web.tpm}.new {web.tpm}; sync $(dirname {web.tpm})")
+    b.power_off()
+    b.forget_unsynced()
+    # The guest goes on writing to it.
+    kept = b.path(web.tpm).read_bytes()
+    return [f"after a power cut the TPM's file is empty, in {len(kept)} bytes"] * (len(kept) != len(keys) or not any(kept))
 
 
 def edited():

@@ -2,7 +2,7 @@
 """The source loses power when the destination has every page, before its Confirm. It must not keep a definition that can be started.
 
 It takes a way. With `kept`, the caller has asked to keep the definition. With `copied`, it has a local disk copied.
-With `destination`, that host loses power as it resumes the guest, and the source's copy is resumed."""
+With `destination`, that host loses power just after Finish, and the source's copy is resumed."""
 from rig import *
 
 NON_SHARED_DISK = 1 << 6
@@ -47,11 +47,11 @@ def test():
 def test_destination():
     a, b = Host("a"), Host("b", agent=False)
     config = open(f"{b.dir}/agent.toml").read()
-    b.relay(drop_from(RESUME, CALL))
+    b.relay(drop_from(FINISH, REPLY))
     b.start("agent")
     a.boot_guest(mib=32, disk_more=WAY_DISK)
     nova = Nova(a.connect().domain(), "b")
-    wait(lambda: reached or nova.said, 60, "the resume")
+    wait(lambda: reached or nova.said, 60, "Finish")
     assert reached, nova
     wrong = ["b has defined a domain that has not run there"] * os.path.exists(f"{b.dir}/etc/libvirt/qemu/web.xml")
     b.power_off()
