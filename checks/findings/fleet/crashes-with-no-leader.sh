@@ -1,7 +1,7 @@
 #!/bin/bash
 # crashes-with-no-leader.sh [control]: the controller is stopped for a moment, as for the runbook's backup or an upgrade, while the canary is on trial. Just then two of the
 # canary's three guests crash. The canary must fail. In the control the controller is back before they crash.
-# shellcheck disable=SC1091,SC2034,SC2015,SC2016,SC2046,SC2086
+# shellcheck disable=SC1091,SC2119,SC2034,SC2015,SC2016,SC2046,SC2086
 . "$(dirname "$0")/lib/fleet.sh"
 HOOK=/bin/true; fleet a b c d
 i=0; for h in a b c d; do for _ in 1 2 3 4; do boot v$((i++)) $h; done; done

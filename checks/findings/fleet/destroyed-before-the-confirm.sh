@@ -1,7 +1,7 @@
 #!/bin/bash
 # destroyed-before-the-confirm.sh [control]: the store is lost while a guest is in postcopy from a to b. Only a has been added again, and `host confirm` is still due. `vm destroy` must not succeed
 # while b has the guest. In the control b is added too.
-# shellcheck disable=SC1091,SC2015,SC2016,SC2046,SC2086
+# shellcheck disable=SC1091,SC2119,SC2015,SC2016,SC2046,SC2086
 . "$(dirname "$0")/lib/fleet.sh"
 fleet a b; MIB=64 boot web a
 on a tc qdisc add dev eth0 root tbf rate 8mbit burst 32k latency 20ms || broken tc

@@ -1,7 +1,7 @@
 #!/bin/bash
 # import-opens-a-host.sh [control] [pool]: a's drain waits for room. `store import --merge` brings host c, which the file has as cordoned (or, with `pool`, in another pool).
 # No VM may go there. In the control the same drain begins after the import.
-# shellcheck disable=SC1091,SC2015,SC2016,SC2046,SC2086
+# shellcheck disable=SC1091,SC2119,SC2015,SC2016,SC2046,SC2086
 . "$(dirname "$0")/lib/fleet.sh"
 fleet a; boot web a; [ "$1" = control ] || decant host drain a >/dev/null 2>&1
 stop c1; cp $W/store $W/copy; controller; must decant host uncordon a

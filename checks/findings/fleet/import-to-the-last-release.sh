@@ -1,6 +1,6 @@
 #!/bin/bash
 # `store import` talks to a controller of the last release, which adds a host with no cordon or label. It must not report success.
-# shellcheck disable=SC1091
+# shellcheck disable=SC1091,SC2119
 . "$(dirname "$0")/lib/fleet.sh"
 [ -x target/released/decant ] || broken "run make released"
 PATH=$PWD/target/released:$PATH controller; new_host a; add a

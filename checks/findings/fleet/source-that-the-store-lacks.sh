@@ -2,7 +2,7 @@
 # source-that-the-store-lacks.sh [control|restored]: the machine that runs the controller is also host a. It dies for good while a guest is in postcopy from a to b.
 # The operator sets up a new controller, adds the hosts that are left, and says `host confirm`. The guest must be stopped and reported failed.
 # `restored`: the new controller gets a backup from before a was added. `control`: it gets a backup that lists a.
-# shellcheck disable=SC1091,SC2015,SC2016,SC2046,SC2086
+# shellcheck disable=SC1091,SC2119,SC2015,SC2016,SC2046,SC2086
 . "$(dirname "$0")/lib/fleet.sh"
 fleet b c; stop c1; cp $W/store $W/without; controller; new_host a; add a; stop c1; cp $W/store $W/with; controller; must decant host list
 MIB=64 boot web a

@@ -23,12 +23,13 @@ use crate::inventory::users::chain_below;
 use crate::ledger::Place;
 use crate::plan::facts::Facts;
 use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, Purpose};
-use crate::storage::copies::estimate::{allocation, check_whole_read, thin_bytes};
+use crate::storage::copies::estimate::{allocation, check_whole_read, options_of, thin_bytes};
 use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img::Alone;
 use crate::storage::kept::lineage;
 use crate::storage::mirror::jobs::is_drive_of;
+use crate::storage::nbd_server::version;
 use crate::{Libvirt, find_qemu};
 
 /// As long as the engine waits for a disk.
@@ -77,6 +78,9 @@ impl Libvirt {
                 && carrier == MigrationEngine::Libvirt
             {
                 check_stream_copies((disk, &path), *is_top_only)?;
+            }
+            if let Handling::Copied { disk, .. } = &handling {
+                check_mirror_can_read((libvirt, domain), (disk, &path))?;
             }
             let expected = match &handling {
                 Handling::Shared | Handling::SharedOrCompared => marks.add(&path)?,
@@ -303,6 +307,26 @@ pub(crate) fn find_originals(marks: &Marks, marked: &[Marked]) -> io::Result<Vec
         }
     }
     Ok(originals)
+}
+
+/// Fails if QEMU could abort as any mirror reads a disk through its filter.
+fn check_mirror_can_read(
+    (libvirt, domain): (&mut Connection, &Domain),
+    (disk, path): (&Disk, &Path),
+) -> Result<(), String> {
+    let has_subclusters =
+        || options_of((disk, path)).is_some_and(|options| options.has_subclusters);
+    if disk.copies_on_read
+        && has_subclusters()
+        && version(libvirt, domain).map_err(text)? < (8, 2, 0)
+    {
+        return Err(format!(
+            "its disk {} has subclusters and `copy_on_read`, so a QEMU before 8.2 can abort in its \
+             copy; restart it without `copy_on_read`",
+            disk.target
+        ));
+    }
+    Ok(())
 }
 
 /// Fails if libvirt's own mirror of a disk could harm its source.

@@ -19,7 +19,7 @@ use decant_vmm::storage::{Handle, Stat, Storage};
 use super::estimate::in_units;
 use super::long_reads::write_stamp;
 use super::occupant::Occupant;
-use super::space::{Copy, thin_volume};
+use super::space::{Copy, pin, thin_volume};
 use crate::durable::rename;
 use crate::inventory::real_paths::{follow, read_header};
 use crate::inventory::users::users;
@@ -470,11 +470,6 @@ impl Wanted {
 /// Whether an agent can make a blank image for such a disk.
 pub(crate) fn can_be_made(path: &Path, format: &str, is_encrypted: bool) -> bool {
     !path.starts_with("/dev") && ["raw", "qcow2"].contains(&format) && !is_encrypted
-}
-
-/// A descriptor that serves only to ask about a file, and does not open it.
-pub(crate) fn pin(path: &Path) -> io::Result<File> {
-    File::options().read(true).custom_flags(libc::O_PATH).open(path)
 }
 
 /// Fails unless the place is blank and the source's is not. No definition vouches for it, since those of

@@ -13,8 +13,7 @@ use decant_libvirt::disks::Disk;
 use decant_vmm::blocks::BLOCK_BYTES;
 use decant_vmm::disks::thin_volume::ThinVolume;
 
-use super::copy_targets::pin;
-use super::space::{check_room, thin_volume};
+use super::space::{check_room, pin, thin_volume};
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img;
 
@@ -104,7 +103,7 @@ fn raw_volume((disk, path): (&Disk, &Path)) -> Option<ThinVolume> {
     (!volume.has_origin).then_some(volume)
 }
 
-fn options_of((disk, path): (&Disk, &Path)) -> Option<Qcow2Options> {
+pub(crate) fn options_of((disk, path): (&Disk, &Path)) -> Option<Qcow2Options> {
     let mut start = [0; 112];
     let mut file = (disk.format == "qcow2").then(|| File::open(path))?.ok()?;
     file.read_exact(&mut start).ok().and_then(|()| Header(&start).options())

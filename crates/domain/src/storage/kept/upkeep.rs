@@ -18,7 +18,7 @@ use super::register::{self, Register, Seed};
 use super::rules::{self, Chore, Limits, Seen};
 use super::{files, now_ms, pass};
 use crate::Libvirt;
-use crate::storage::copies::copy_targets::pin;
+use crate::storage::copies::space::pin;
 use crate::storage::copies::space::{Booking, Copy, is_short};
 use crate::storage::files::own_files::set_aside_files;
 
