@@ -67,7 +67,9 @@ class Domain:
 
     def kept_state(self) -> list[str]:
         """Its variables and its TPM's state, under their own names or as the agent has set them aside."""
-        newest = [max(path.parent.glob(f"{path.name}*"), key=lambda it: it.stat().st_ctime) for path in self.state]
+        variables, tpm = self.state
+        kinds = [[*variables.parent.glob(f"{variables.name}*")], [*tpm.parent.glob(f"{tpm.name}*"), *tpm.parents[2].glob(f"{self.uuid}-{tpm.name}*")]]
+        newest = [max(paths, key=lambda path: path.stat().st_ctime) for paths in kinds]
         return [base64.b64encode(it.read_bytes()).decode() for it in newest]
 
     def take_in(self, source: str) -> str:

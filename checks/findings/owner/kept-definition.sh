@@ -28,7 +28,9 @@ end "${AGENT[a]}"; power_off a; power_on a; ip neighbour flush all; on b ip neig
 assert_barred "after a reboot, with no agent"
 # libvirt announces this one to the hook, and starts no QEMU.
 v b migrate --offline --persistent web qemu+tcp://a/system || fail "the offline migration"
+qemus=$(grep -c 'starting up' "$W/a/var/log/libvirt/qemu/web.log")
 assert_barred "after an offline migration"
+[ "$(grep -c 'starting up' "$W/a/var/log/libvirt/qemu/web.log")" = "$qemus" ] || bug "a second copy has run for a moment"
 if [ "$1" = proxy ]; then
     start_agent a
     v b migrate --live web qemu+tcp://a/system || bug "it cannot come back"

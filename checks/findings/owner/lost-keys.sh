@@ -14,8 +14,16 @@ to_held_postcopy web
 power_off b; power_on b; ip neighbour flush all; on a ip neighbour flush all; start_agent b
 await 90 listed web held && await 30 decant vm resolve web --discard || fail "no held copy: $(decant vm list)"
 await 30 eval "ls $W/a$VARIABLES.decant-old-* && test ! -e $W/a/var/lib/libvirt/qemu/save/web.save" || fail "nothing is set aside"
+# The command must not mean the lost guest while another domain has its name.
+UUID=$(cat /proc/sys/kernel/random/uuid) xml web >"$W/namesake.xml"; v a define "$W/namesake.xml" || fail "the namesake"
+! on a timeout 10 decant vm resolve web --resume --local && [ ! -e "$W/a$VARIABLES" ] || bug "a namesake's command has taken it back"
+v a undefine web
+# libvirt deletes the directory of a transient domain's TPM as its start fails.
+! v a create "$W/domain.xml" || bug "it has started on a without its keys"
 v a define "$W/domain.xml" || fail "define"
 ! v a start web || bug "it has started on a without its keys"
+# As a migration to a does, if it then fails.
+cp "$W/shared/vars.fd" "$W/a$VARIABLES"
 decant migration show web | grep 'what to do.*--resume --local' || bug "\`migration show\` does not say what to do"
 on a decant vm resolve web --resume --local || bug "an operator cannot take it back"
 v a start web && has_keys a || bug "it does not start with its own keys"

@@ -80,8 +80,8 @@ pub enum Command {
     /// Resolve a held copy, which may or may not have run on its last destination
     ///
     /// A destination in doubt refuses to start the domain until it hears this verdict. If the source's copy
-    /// is gone, this tells the destination alone: --discard lets it start the domain, and --resume makes it
-    /// set its definition aside.
+    /// is gone, --discard lets the destination start the domain. --resume makes that set its definition aside,
+    /// and lets the source start it.
     ///
     /// A host refuses to start a guest that has left it. There, --resume --local gives the guest back to that
     /// host, with the files that it had left: you vouch that it runs nowhere else.
@@ -193,8 +193,16 @@ impl Command {
                 output.done(format!("{name} destroyed"));
             }
             Self::Resolve { name, resume, .. } => {
+                let bare = name.split('@').next().unwrap_or_default();
+                let is_alive = |vm: &Vm| vm.spec.name == bare && vm.state != VmState::Failed;
+                let has_ended = resume && !controller.vms().await?.iter().any(is_alive);
                 controller.resolve_vm(&name, &ResolveVm { resume }).await?;
-                output.done(resolved(&name, resume));
+                output.done(match has_ended {
+                    true => format!(
+                        "{name} is its source's again, but its copy there has ended; start it there"
+                    ),
+                    false => resolved(&name, resume),
+                });
             }
         }
         Ok(())

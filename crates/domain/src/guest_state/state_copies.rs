@@ -22,7 +22,7 @@ use decant_vmm::storage::{Stat, Storage};
 
 use super::tpm::is_known_as_shared;
 use crate::Libvirt;
-use crate::durable::{entries, rename};
+use crate::durable::{entries, make_directory, rename};
 use crate::inventory::Inventory;
 use crate::inventory::users::users;
 use crate::ledger::{self, StateFile, StateKind as Kind};
@@ -90,20 +90,54 @@ impl StateFile {
         OwnFiles::of_host().set_aside_as(&self.path, &self.aside)
     }
 
-    /// Gives the file its name back, unless that is taken, as by an operator who has seen to it.
-    pub(crate) fn put_back(&self) -> io::Result<()> {
+    /// Gives the file its name back, for the guest of `uuid`. A start or a migration that has failed since may
+    /// have left a blank one there, which is set aside in its turn. Another domain's file is an error.
+    pub(crate) fn put_back(&self, libvirt: &Libvirt, uuid: Uuid) -> io::Result<()> {
         let storage = Storage::spawn()?;
-        match plain_file(&storage, &self.aside)?.is_some() && !storage.has_entry(&self.path)? {
-            true => rename(&self.aside, &self.path),
-            false => Ok(()),
+        if plain_file(&storage, &self.aside)?.is_none() {
+            return Ok(());
         }
+        if let Some(stat) = plain_file(&storage, &self.path)? {
+            let mut connection = libvirt.connect().map_err(io::Error::other)?;
+            let named = users(&mut connection, &self.path, Some(&stat), false)?;
+            if let Some(other) = named.iter().find(|user| user.uuid != uuid) {
+                let why = format!("`{}` has taken {}", other.name, self.path.display());
+                return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
+            }
+            OwnFiles::of_host().set_aside_as(&self.path, &self.name_aside(&storage))?;
+        }
+        self.rename_back()
+    }
+
+    /// libvirt may have removed a TPM's directory. It gives a new one to swtpm's user as the guest starts.
+    fn rename_back(&self) -> io::Result<()> {
+        self.path.parent().into_iter().try_for_each(make_directory)?;
+        rename(&self.aside, &self.path)
+    }
+
+    /// A new name for the file. A TPM's is beside its directory, unless that is a mount: libvirt deletes the whole
+    /// directory whenever a domain of that UUID goes, even one whose start it has refused.
+    fn name_aside(&self, storage: &Storage) -> PathBuf {
+        let beside = || {
+            let levels = if self.path.starts_with(TPM_DIRECTORY) { 2 } else { 1 };
+            let directory = self.path.ancestors().nth(levels)?;
+            let mount = |path| Some(storage.cached_stat(storage.find(path).ok()?).ok()?.mount);
+            let mut name = directory.as_os_str().to_owned();
+            name.extend(["-".as_ref(), self.path.file_name()?]);
+            (mount(directory.parent()?)? == mount(&self.path)?).then(|| PathBuf::from(name))
+        };
+        let has_directory = self.path.extension().is_some_and(|ending| ending == "permall");
+        old_name(&has_directory.then(beside).flatten().unwrap_or_else(|| self.path.clone()))
     }
 
     /// Removes the file if it is set aside. The destination may have written to it since, and then has
     /// no other.
     pub(crate) fn discard(&self, uuid: Uuid) -> io::Result<()> {
-        match plain_file(&Storage::spawn()?, &self.aside)? {
-            Some(stat) if !self.is_unshared(stat.modified) => return self.put_back(),
+        let storage = Storage::spawn()?;
+        match plain_file(&storage, &self.aside)? {
+            Some(stat) if !self.is_unshared(stat.modified) => {
+                return if storage.has_entry(&self.path)? { Ok(()) } else { self.rename_back() };
+            }
             Some(_) => OwnFiles::of_host().remove(&self.aside)?,
             None => {}
         }
@@ -165,6 +199,7 @@ pub(crate) fn to_be_left(
     for file in &mut files {
         file.stamp = (file.kind != Kind::Tpm).then_some(since.as_secs());
         file.is_spare = !brings_definition;
+        file.aside = file.name_aside(&storage);
     }
     files.iter().filter(|file| file.kind == Kind::Store).for_each(StateFile::put_stamp);
     Ok(files)

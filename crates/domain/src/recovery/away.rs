@@ -17,10 +17,11 @@ use std::{fs, io};
 use decant_libvirt::{Domain, Uuid};
 
 use super::claim::{Claim, PASSES};
+use crate::definition::file_of;
 use crate::durable::{self, PUBLIC, entries, unless_missing};
 use crate::ledger::reserve::with_room;
 use crate::ledger::{Blank, Entry};
-use crate::{Libvirt, find_qemu, ledger};
+use crate::{Libvirt, STATUS_DIR, find_qemu, ledger};
 
 /// `packaging/libvirt-hook` has these three paths too.
 const MARKS: &str = "/var/lib/libvirt/decant/away";
@@ -75,13 +76,14 @@ impl Libvirt {
 
     /// An operator's word that a guest which has left this host runs nowhere else, and is this host's again. It
     /// returns once the agent has put its files back. `false` if no such guest has that name or UUID, or if it
-    /// has a QEMU here or an arrival in doubt.
+    /// has a QEMU here or an arrival in doubt, or if another domain has taken its name.
     pub fn reclaim(name: &str) -> Result<bool, ReclaimError> {
         let is_meant = |domain: &Domain| domain.name == name || domain.uuid.to_string() == name;
         let away = ledger::all().filter(|(domain, ledger)| {
             is_meant(domain)
                 && ledger.needs_mark()
                 && ledger.doubt().is_none()
+                && !has_namesake(domain)
                 && find_qemu(domain).is_ok_and(|qemu| qemu.is_none())
         });
         let uuid = match Vec::from_iter(away.map(|(domain, _)| domain.uuid))[..] {
@@ -138,11 +140,17 @@ pub(super) fn mark(uuid: Uuid) -> io::Result<()> {
     with_room(|| durable::replace(&mark_of(uuid), b"", PUBLIC))
 }
 
-/// The operator's word goes too, or it would count for the guest's next departure.
+/// The words beside the mark go too, or they would count for the guest's next departure.
 pub(super) fn unmark(uuid: Uuid) -> io::Result<()> {
     let remove = |path: PathBuf| fs::remove_file(&path).and_then(|()| durable::sync_parent(&path));
     unless_missing(remove(word_of(uuid)))?;
+    unless_missing(remove(return_of(uuid)))?;
     unless_missing(remove(mark_of(uuid)))
+}
+
+/// Whether the hook has seen a migration bring the guest back, and the guest run and stop.
+pub(super) fn has_returned(uuid: Uuid) -> bool {
+    return_of(uuid).exists()
 }
 
 pub(super) fn is_reclaimed(uuid: Uuid) -> bool {
@@ -151,6 +159,19 @@ pub(super) fn is_reclaimed(uuid: Uuid) -> bool {
 
 fn mark_of(uuid: Uuid) -> PathBuf {
     Path::new(MARKS).join(uuid.to_string())
+}
+
+fn return_of(uuid: Uuid) -> PathBuf {
+    mark_of(uuid).with_extension("returned")
+}
+
+/// Whether libvirt has another domain of that name, or a move of one is in doubt here.
+fn has_namesake(domain: &Domain) -> bool {
+    let status = Path::new(STATUS_DIR).join(format!("{}.xml", domain.name));
+    let is_others = |xml: String| !xml.contains(&format!("<uuid>{}</uuid>", domain.uuid));
+    [status, file_of(domain)].iter().any(|file| fs::read_to_string(file).is_ok_and(is_others))
+        || ledger::all()
+            .any(|(other, ledger)| other.name == domain.name && ledger.doubt().is_some())
 }
 
 fn word_of(uuid: Uuid) -> PathBuf {

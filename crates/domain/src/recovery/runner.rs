@@ -1,6 +1,6 @@
 //! Takes the steps that [the machine](crate::machine::recovery) decides on. It decides nothing itself.
 
-use decant_libvirt::{Connection, Domain, State};
+use decant_libvirt::{Connection, Domain, PauseReason, State, Status};
 
 use super::claim::is_claimed;
 use super::{aside_definition, away, stale_disks};
@@ -59,6 +59,7 @@ fn look_at_mark(domain: &Domain, ledger: &Ledger) -> Seen {
         is_marked: away::is_marked(domain.uuid),
         has_hook: ledger.needs_mark() && away::is_hook_in_force(),
         is_reclaimed: away::is_reclaimed(domain.uuid),
+        has_returned: ledger.is_away() && away::has_returned(domain.uuid),
         ..Seen::default()
     }
 }
@@ -119,6 +120,10 @@ impl Runner<'_> {
                 // An earlier release named none.
                 None => seen.is_running,
             };
+            let is_suspended = |status: Status| {
+                status.paused_for == Some(PauseReason::User) && status.job.is_none()
+            };
+            seen.has_returned |= seen.has_later_qemu && read_status(domain).is_ok_and(is_suspended);
             seen.has_just_completed = leaving.completed_in == Some(ledger::boot()?);
         }
         Ok(seen)
@@ -194,7 +199,7 @@ impl Runner<'_> {
                 set_state_aside().map(|()| Entry::ClearedOut)?
             }
             Step::PutBack => {
-                leaving.state.iter().try_for_each(|file| file.put_back())?;
+                leaving.state.iter().try_for_each(|file| file.put_back(libvirt, domain.uuid))?;
                 let are_back =
                     leaving.disks.iter().map(stale_disks::put_back).collect::<Result<_, _>>()?;
                 // An operator may have seen to it.

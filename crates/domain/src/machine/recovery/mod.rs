@@ -53,6 +53,8 @@ pub(crate) struct Seen {
     pub has_hook: bool,
     /// Whether an operator has asked for the guest back.
     pub is_reclaimed: bool,
+    /// Whether a migration has brought the guest back, though it does not run: it is suspended, or has stopped.
+    pub has_returned: bool,
     /// Whether a file of [`Ledger::unwritten`] is still as Prepare has left it.
     pub lacks_variables: bool,
     /// Whether its departure has completed in this very boot.
@@ -172,7 +174,7 @@ pub(crate) fn is_idle(ledger: &Ledger, seen: Seen) -> bool {
     });
     let is_complete = ledger.departure.as_ref().is_some_and(Leaving::is_complete);
     let is_guarded = match ledger.is_away() {
-        true => seen.is_marked && seen.has_hook && !seen.has_later_qemu,
+        true => seen.is_marked && seen.has_hook && !seen.has_later_qemu && !seen.has_returned,
         false => !seen.is_marked,
     };
     (waits && is_guarded && !seen.is_reclaimed)
@@ -211,10 +213,10 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
         // one that waits for a migration. But an operator who has removed the blocker in order to start one has
         // chosen these files, as the hook offers.
         NoteReturn => {
-            is_away
-                && seen.has_later_qemu
-                && !seen.is_blocked
-                && (seen.is_running || has_stale_disks)
+            let is_back = seen.has_later_qemu && (seen.is_running || has_stale_disks)
+                // A move of decant's may yet give its guest back, and says so itself if it keeps that.
+                || seen.has_returned && standing.is_none();
+            is_away && is_back && !seen.is_blocked
         }
         Reclaim => {
             (is_away || lacks_files)

@@ -16,7 +16,7 @@ use axum::http::request::Parts;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::{Extension, Router};
-use decant_api::agent::{Arrival, FailedCheck};
+use decant_api::agent::{Arrival, FailedCheck, Tidy};
 use decant_api::cleaning::{CleanHost, Cleaned};
 use decant_api::controller::{
     AddHost, DrainPlan, Host, MigrateVm, ProposedMove, ResolveVm, StartDrain, StartVm,
@@ -328,6 +328,22 @@ async fn wait_until_settled(leader: &Leader, vm: &str) {
     let _ = tokio::time::timeout(SETTLE_TIMEOUT, settled).await;
 }
 
+/// Fails unless the destination of that move lets its source have `vm` back.
+async fn ask_witness(
+    leader: &Leader,
+    vm: &str,
+    (host, id): (String, MigrationId),
+) -> Result<(), ErrorResponse> {
+    let word = match leader.ask(&host, async |agent| agent.arrival(id).await).await {
+        // An agent of 0.4.0 tells only the move's source, and keeps no such word across a boot.
+        Err(decant_http::Error::Refused(problem)) if problem.kind == ProblemKind::Forbidden => {
+            Some(Arrival::Unknown)
+        }
+        word => word.ok(),
+    };
+    Ok(Fleet::check_word(vm, host, word)?)
+}
+
 async fn resolve_vm(
     Leading(leader): Leading,
     Path(name): Path<String>,
@@ -336,20 +352,20 @@ async fn resolve_vm(
     if let Some((host, id, tidy)) =
         leader.read(|fleet| fleet.resolve_doubt(&name, request.resume))?
     {
-        return Ok(leader.command(&host, async |agent| agent.tidy(id, &tidy).await).await?);
+        let source = leader.read(|fleet| fleet.source_to_take_back(id)).filter(|_| request.resume);
+        if source.is_some() {
+            ask_witness(&leader, &name, (host.clone(), id)).await?;
+        }
+        leader.command(&host, async |agent| agent.tidy(id, &tidy).await).await?;
+        if let Some(source) = source {
+            let stayed = Tidy { is_elsewhere: false };
+            leader.command(&source, async |agent| agent.tidy(id, &stayed).await).await?;
+        }
+        return Ok(());
     }
     let (held, release) = leader.read(|fleet| fleet.resolve_vm(&name, request))?;
-    if let Some((host, id)) =
-        leader.read(|fleet| fleet.witness_of(&held)).filter(|_| release.resume)
-    {
-        let word = match leader.ask(&host, async |agent| agent.arrival(id).await).await {
-            // An agent of 0.4.0 tells only the move's source, and keeps no such word across a boot.
-            Err(decant_http::Error::Refused(problem)) if problem.kind == ProblemKind::Forbidden => {
-                Some(Arrival::Unknown)
-            }
-            word => word.ok(),
-        };
-        Fleet::check_word(&held.spec.name, host, word)?;
+    if let Some(witness) = leader.read(|fleet| fleet.witness_of(&held)).filter(|_| release.resume) {
+        ask_witness(&leader, &held.spec.name, witness).await?;
     }
     let Vm { spec, host, .. } = held;
     leader.command(&host, async |agent| agent.resolve_vm(&spec.name, &release).await).await?;

@@ -59,6 +59,15 @@ impl Fleet {
         }
     }
 
+    /// The source that waits to hear that the guest of a move in doubt has stayed, if an operator's word may
+    /// give it back its files: no copy of that guest is alive. Call it before the destination is told.
+    pub fn source_to_take_back(&self, id: MigrationId) -> Option<String> {
+        let (_, Doubt { vm, source, .. }) = self.doubts().find(|(_, doubt)| doubt.id == id)?;
+        let waits = self.hosts.get(source)?.report.as_ref()?.untidy.contains(&id);
+        let is_dead = self.copies_of(vm).all(|copy| copy.state == VmState::Failed);
+        (waits && is_dead && self.check_not_hidden(vm).is_ok()).then(|| source.clone())
+    }
+
     fn doubts(&self) -> impl Iterator<Item = (&String, &Doubt)> {
         self.hosts.iter().flat_map(|(host, record)| {
             record.report.iter().flat_map(|report| &report.doubts).map(move |doubt| (host, doubt))

@@ -1,0 +1,15 @@
+# XP2, XP1. A lost guest was taken back with a new TPM, or with blank UEFI variables
+
+**Found by** an outside test of [the rule of one owner](one-owner.md).
+
+**Showed.** On the source of a lost guest, a `virsh create` that the hook refused deleted the only TPM state. So did an undefine, or a migration back that failed (XP2). Such a migration also left blank variables, which `vm resolve --resume --local` then kept (XP1). After an offline migration back, a start got as far as running its QEMU before it was refused.
+
+**Cause.** The TPM's state was renamed inside `swtpm/UUID`, which libvirt deletes whole whenever a domain of that UUID goes. Putting a file back did nothing if its name was taken. And libvirt calls the hook's `started` only once the guest runs, which we had not known.
+
+**Fix.** The state is renamed to beside that directory. A file that has taken the name is set aside, unless another domain names it, which fails the command. The hook forgets an announced migration once the definition has been written since, as an offline one does.
+
+**Cost.** None.
+
+**Test.** `owner/lost-keys.sh` and `owner/kept-definition.sh`.
+
+**Still open.** State that 0.4.0 has renamed stays inside the directory, and so does any whose directory is a mount. If libvirt gives up an incoming migration between its hooks `migrate` and `prepare`, one start within two minutes runs for a moment before the hook ends it.
