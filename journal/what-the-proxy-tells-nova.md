@@ -49,3 +49,20 @@ The poll gets `NONE`, which is true, and Nova polls on until the call has failed
 
 A first draft let a domain's last success excuse that question. Its test caught that a guest which had come back, and then stopped, would be taken as moved again. A poll names the QEMU for which the domain was looked up, so each end now answers only for its own.
 That also lets an end answer more than one poll: Nova's handler of events polls too, and could take the only answer.
+
+## The runs
+
+All were of debug builds, on one machine under a load of 30 to 70. A power cut only kills processes and empties `/run`, so no unsynced write is dropped.
+
+**The soak,** `proxy/soak.py`, with three guests, Nova's deletions and a controller: seeds 1, 2, 4 and 6 by the engine, 3 and 7 by the stream, and 5 with no controller, for 90 to 240 s each. All passed: 627 moves, a third of them with a local disk.
+On 0.4.0, seed 4 loses the server in its third round. No soak happened to lose a guest in postcopy; the ordered cases cover that.
+
+**Nova 31.0.0,** by `decant-lab openstack faults --parts losses`: one server at each of six holds, for each fault. [The table.](../docs/openstack-lab.md#what-nova-deletes)
+The servers have no port, and the engine carries them. A guest that is paused cannot power off, so two of that fault's six trials are plain moves.
+
+1. Eight faults, 48 trials. No write was lost. In 44 the record named the newest disk.
+   A destination that lost power in postcopy had no record of the move, so Nova showed `ERROR` on the source, and kept both disks. The other three are below.
+2. Once a destination's "it may have run" outlasted a boot, six of the faults again, without the agents' deaths. That trial now ends on the destination, in `ERROR`.
+3. `openstack --moves 3`, with ports and two block migrations, passed.
+
+**What stays wrong.** If the source loses power after the commit, its nova-compute dies, and only that process writes the record. Nova's API has no call that sets a server's host, so nothing in decant can mend it. Nova deletes nothing then, and the source refuses to start the server.
