@@ -54,7 +54,7 @@ enum Change {
     None,
     /// Someone has set the file's attributes, which accounts for its new time.
     Touched,
-    /// Someone has had it open for writing, as `touch` has. Only its contents tell whether it was written to.
+    /// Someone has had it open for writing and has set its time, as `touch` does. Only its contents tell whether it was written to.
     Opened,
     Written,
 }
@@ -67,10 +67,11 @@ impl History {
             || now != self.then && !may_be_touched
         {
             Change::Written
+        } else if now == self.then {
+            // Any write sets the time. libvirt opens a base for writing whenever a domain on it stops.
+            Change::None
         } else if self.events.contains(ReadFlags::CLOSE_WRITE) {
             Change::Opened
-        } else if now == self.then {
-            Change::None
         } else {
             Change::Touched
         }
