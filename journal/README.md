@@ -717,3 +717,30 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A lost guest started with the template's UEFI variables](bug-lost-guest-starts-on-template-variables.md).
 - [`vm resolve --resume` dropped writes that the destination could have told of](bug-resume-drops-the-destinations-writes.md).
 - [A move was `completed`, and its guest had never run](bug-completed-guest-never-ran.md).
+- [R7-TC2](bug-old-disk-autostarts-a-guest.md). A host on an old disk autostarts a guest that has left it.
+- [R7-PG9](bug-remnant-takes-booked-room.md). A failed move's remnant takes another guest's room.
+- [R7-DR10](bug-rollout-goes-on-after-a-crash.md). A rollout goes on after a patched host has crashed.
+- [R7-TL1, R7-TL2, R7-TL3](bug-ceph-snapshot-freezes-the-guest.md). The snapshot that identifies an RBD image freezes its guest.
+- [R7-PG6, R7-PG7, R7-LM6](bug-video-memory-goes-in-the-pause.md). All used video memory is sent in the pause.
+- [R7-PG5](bug-device-state-is-cut-off.md). A device state of over 64 MiB is cut off.
+- [R7-LM3](bug-agent-starts-slowly.md). An agent's start takes the square of its domains.
+- [R7-FD3](bug-huge-pages-are-given-away.md). An arriving guest's huge pages are given away.
+- [R7-TL10](bug-encrypted-disks-outlast-finish.md). A move fails in its pause if its encrypted disks take over 40 s to open.
+- [R7-LM7](bug-too-many-vms.md). A drain puts more VMs on a host than it may report.
+- [R7-TL4](bug-limited-disk-never-moves.md). A busy guest whose disk has an I/O limit cannot move.
+- [R7-FD8](bug-bitmaps-are-counted-in-the-pause.md). Bitmaps that are too big are found only in the pause.
+- [R7-CL8](bug-restored-paused-cannot-move.md). A suspended domain that was saved and started again cannot move.
+- [R7-FD10](bug-usb-bot-disk.md). A local USB disk of the model `usb-bot` blocks every drain.
+- [R7-FD11](bug-optional-iso-is-gone.md). The deleted image of an optional CD blocks the drain.
+- [R7-CL5](bug-forced-disk-copy-never-ends.md). A force-complete does not end a disk's copy under QEMU's stream.
+- [R7-CL12](bug-off-in-the-disk-copy.md). A guest that powers off while QEMU's stream copies its disk can leave its move open.
+- [R7-TL6](bug-proxy-lacks-a-pools-volume.md). The proxy fails a copy into a pool's volume that libvirt would make.
+- [R7-DR9](bug-same-kernel-exits-with-0.md). `rollout start` exits with 0 for a host that is back on its old kernel.
+- [R7-OP6, R7-OP7](bug-grub-stays-pinned.md). GRUB stays pinned to the old kernel.
+- [R7-TL7, R7-TL8](bug-hung-set-up.md). A set-up that hangs raises TWO COPIES, and outlasts `--timeout`.
+- [R7-OP9, R7-OP10](bug-enroll-leaves-broken-controllers.md). `enroll --controllers` reports controllers that do not work.
+- [R7-OP11](bug-rotation-fails-the-doctor.md). After a rotation with `renew --online`, hosts fail the doctor.
+- [R7-TL5](bug-false-downtime-of-a-stream.md). The downtime of QEMU's stream leaves out the disks' drain.
+- [R7-LM4](bug-false-brownout.md). The time to define checkpoints is given as the guest's brownout.
+- [R7-SK2, R7-SK5](bug-disk-changes-under-a-filter.md). A disk with `copy_on_read` cannot move after a resize or a pivot.
+- [R7-SK6](bug-prepare-repeats-a-refusal.md). A repeated `--prepare` gives a refusal that no longer holds.

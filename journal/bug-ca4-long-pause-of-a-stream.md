@@ -14,3 +14,6 @@
 **Tests.** `proxy/long-forced-stream.py`, and `a_stream_that_gives_no_figures_is_idle_only_while_its_relay_delivers_nothing`. `libvirt/long-pause-unrelayed.sh` is expected to fail.
 
 **Ended** with [`fallback_migrate_uri`](one-release-back.md), and its test with it.
+
+**Open again.** An outside run of every old script found `proxy/long-forced-stream.py` failing, and it then failed in 3 of 4 runs. After a pause of about 50 s the call fails with "the connection to libvirtd was lost: Broken pipe", and the guest stays.
+The cause is inferred from the logs. A command of the agent's waits for QEMU's monitor throughout the pause, and a connection to libvirtd closes after 40 s, which is `DEFAULT_TIMEOUT`. The move fails once the stream has ended. No fix has been tried yet, and that script is expected to fail.

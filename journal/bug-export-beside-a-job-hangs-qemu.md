@@ -24,4 +24,4 @@ An export on a filter node of decant's own was considered. That node must go in 
 
 **Cost.** Under QEMU 8.2.3 to 10.0, such a disk is copied in its move, and not ahead of it.
 
-**Test.** `disks/export-beside-a-job.sh`, whose three cases each fail without the fix.
+**Test.** `disks/export-beside-a-job.sh`, whose three cases each fail without the fix. `disks/stands-still-in-precopy.sh` is expected to fail for what is open, in those runs in which the moves overlap.

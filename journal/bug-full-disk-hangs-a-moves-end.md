@@ -6,6 +6,6 @@
 
 **Fix.** Both do now. It costs nothing.
 
-**Left.** The reserve holds blocks and no inodes, so no domain can leave a host whose `/var` has no inode left. That is part of the known issue AR4.
+**Left.** The reserve holds blocks and no inodes, so no domain can leave a host whose `/var` has no inode left. That is part of the known issue AR4. No fix has been tried yet, and `libvirt/no-inode-left.sh` is expected to fail.
 
 **Test.** `libvirt/full-at-the-end.sh`.
