@@ -744,3 +744,6 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-LM4](bug-false-brownout.md). The time to define checkpoints is given as the guest's brownout.
 - [R7-SK2, R7-SK5](bug-disk-changes-under-a-filter.md). A disk with `copy_on_read` cannot move after a resize or a pivot.
 - [R7-SK6](bug-prepare-repeats-a-refusal.md). A repeated `--prepare` gives a refusal that no longer holds.
+- [SK3](bug-shrink-under-a-filter.md). After a shrink and a growth under a filter, a guest read its old data.
+- [A move aborted QEMU 7.2, if a disk had subclusters and `copy_on_read`](bug-subclusters-under-a-filter.md).
+- [A neighbour's stop failed the moves of every guest on its base](bug-neighbours-stop-fails-a-move.md).
