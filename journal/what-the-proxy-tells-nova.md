@@ -33,7 +33,7 @@ That needs the destination's own word that it ran the guest, since a reinstalled
 After an operator's `--discard` with a silent destination, or from a destination that has no record, neither order is safe, and waiting ends nothing. The poll then gets an error, at which Nova deletes nothing.
 It costs a server in `ERROR`, and Nova's claim on the destination stays until someone clears it.
 
-The same error follows if an operator has taken the guest back and started it while the call waited. A first version judged the destination's word by facts from before it had asked, which takes seconds behind a cut. It told of a success beside that new QEMU (`proxy/nova-deletes.py taken-back`).
+The same error follows if the domain is started on its source, with no verdict, while the call waits. An operator who takes the guest back [does leave one](bug-reclaim-leaves-the-call-open.md). A first version judged the destination's word by facts from before it had asked, which takes seconds behind a cut. It told of a success beside that new QEMU (`proxy/nova-deletes.py taken-back`).
 
 ## A poll before the call
 

@@ -5,12 +5,12 @@ The host in its record must have every confirmed write, and a guest that could r
   off        the guest has powered itself off before the call
   set-up     its QEMU is killed while the destination prepares
   lost       the source's QEMU is killed in postcopy, after the guest has written on the destination
-  restarted  the source's agent restarts in postcopy, and the destination's QEMU is killed
+  restarted  the source's agent restarts in postcopy, and the destination's QEMU is killed; later the server moves back cold
   rebooted   the destination loses power in postcopy, and boots again
   cut        the link between the hosts is cut as the guest starts on the destination; a controller reaches both
   dead       the same with no controller, and the source's QEMU is killed behind the cut
   given-up   the same, and an operator ends the call before the link is back; Nova must then delete nothing
-  taken-back the same, but the operator starts the server on its source"""
+  taken-back the same, but the operator takes the server back on its source, where it writes, and stops"""
 
 import os
 import signal
@@ -88,17 +88,18 @@ def test() -> list[str]:
             say(a.sh(f"{W}/decant vm resolve web --discard --local={a.dir}/agent.toml", check=False))
             wait(has_ended, 60)
         if CASE == "taken-back":
-            b.virsh("suspend web")
+            b.virsh("'destroy web; undefine web'")
             say(a.sh(f"{W}/decant vm resolve web --resume --local={a.dir}/agent.toml"))
             server.CONSOLE.write_text("")
             server.hard_reboot(a)
-            a.virsh("suspend web")
+            a.virsh("destroy web")
+            wait(lambda: not any(vm["state"] == "running" for vm in a.report()["vms"]), 60, "the agent to see that")
         b.sh(f"ip route delete blackhole {a.ip}")
     if not wait(has_ended, 90):
         return [f"the call does not end: {nova}"]
     say(nova)
     home = server.clean_up(nova, a, b)
-    if IS_CUT:
+    if IS_CUT and CASE != "taken-back":
         if not b.qemu():
             return ["Nova's rollback has destroyed the guest"]
         b.virsh("suspend web")
@@ -106,8 +107,15 @@ def test() -> list[str]:
         return [f"the call's answer is wrong: {nova}"]
     if missing := server.missing_writes(b if CASE == "given-up" else home):
         return [f"Nova records {home.name}, and {missing} confirmed writes are gone"]
+    if CASE == "restarted":
+        wait(lambda: not a.sh("ls /var/lib/libvirt/decant/away", check=False), 30)
     if CASE in ("off", "set-up") or IS_LOST:
         server.hard_reboot(home)
+    if CASE == "restarted":
+        b.virsh("destroy web")
+        server.make_disk(a)
+        if not wait(lambda: "error" not in a.virsh(f"create {W}/shared/web.xml", check=False), 30):
+            return ["the old source refuses the server after a cold move"]
     return []
 
 

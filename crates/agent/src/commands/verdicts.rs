@@ -48,6 +48,11 @@ impl Agent {
         if self.settle_doubt(|doubt| doubt.id == id, is_elsewhere)? {
             return Ok(());
         }
+        // A call that waits for the destination ends on this word too.
+        let sent = self.find(id).map(|moving| moving.migration());
+        if is_elsewhere && sent.is_some_and(|sent| self.move_in_doubt(&sent.vm) == Some(id)) {
+            self.keep_verdict(id, Kind::Left);
+        }
         let libvirt = self.libvirt()?.clone();
         // Its storage may hang.
         decant_threads::BACKGROUND.run("tidy", move || {
@@ -107,7 +112,15 @@ impl Agent {
         let listed = self.verdicts.lock().clone();
         let untidy = Vec::from_iter(listed.untidy(&self.host.lock().inventory).map(|open| open.id));
         unknown.retain(|id| untidy.contains(id));
-        for Unsettled { id, role, .. } in unsettled() {
+        for open in unsettled() {
+            let Unsettled { id, role, .. } = open.clone();
+            // No word lifts the bar on a lost guest, and a cloud may later bring it back by a cold move.
+            if untidy.contains(&id) && open.is_cleared_by_caller() {
+                if let Ok(Err(error)) = self.libvirt().map(|libvirt| libvirt.hear(&open, true)) {
+                    tracing::warn!(%id, %error, "cannot release a guest that has left; trying again");
+                }
+                continue;
+            }
             let word = match &role {
                 Role::Source(Some(asked)) if untidy.contains(&id) && !unknown.contains(&id) => {
                     peers.arrival(&asked.destination, &asked.host, id)

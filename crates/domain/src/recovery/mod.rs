@@ -52,6 +52,27 @@ pub enum Role {
     },
 }
 
+impl Unsettled {
+    /// Whether this host has yet to set aside the files that the guest has left.
+    pub fn has_stale_files(&self) -> bool {
+        ledger::read(self.domain.uuid).is_ok_and(|ledger| ledger.has_stale_files())
+    }
+
+    /// Whether the proxy's caller has deleted all that a departure has left here, as a cloud does once it has
+    /// recorded a lost guest on the destination. The host then has no more of it than after a completed move.
+    pub fn is_cleared_by_caller(&self) -> bool {
+        let is_gone = |path: &PathBuf| path.try_exists().is_ok_and(|exists| !exists);
+        let leaving = ledger::read(self.domain.uuid).ok().and_then(|ledger| ledger.departure);
+        leaving.is_some_and(|leaving| {
+            (leaving.id == Some(self.id) && leaving.is_callers && leaving.has_left.is_none())
+                && (leaving.saved.is_none() && leaving.state.is_empty())
+                && !leaving.disks.is_empty()
+                && is_gone(&crate::definition::file_of(&self.domain))
+                && leaving.disks.iter().all(|disk| is_gone(&disk.aside) && is_gone(&disk.at.path))
+        })
+    }
+}
+
 /// Departures that are under way are among them, and arrivals that another process has in hand.
 pub fn unsettled() -> Vec<Unsettled> {
     let mut all = Vec::new();

@@ -150,6 +150,11 @@ impl Runner<'_> {
             }
             Step::Reclaim => {
                 tracing::warn!(vm = domain.name, "an operator has given it back to this host");
+                // A call that waits for the move's end must never hear of a success now.
+                if let Some((id, asked)) = leaving.id.zip(leaving.asked.as_ref()) {
+                    let peer = Some(asked.destination.clone());
+                    outcomes::keep(Outcome { id, peer, kind: Kind::Resumed, vm: None })?;
+                }
                 Entry::Reclaimed
             }
             Step::Mark => {

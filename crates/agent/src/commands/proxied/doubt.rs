@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use decant_api::agent::{Arrival, Resolve};
 use decant_api::proxy::Whereabouts;
 use decant_api::{Migration, MigrationId, VmOutcome};
+use decant_domain::Unsettled;
 use decant_domain::outcomes::{self, Kind};
 
 use super::RETRY_INTERVAL;
@@ -18,7 +19,7 @@ use crate::commands::Agent;
 use crate::inventory::CopyState;
 use crate::peers::Peers;
 
-/// How long a success waits for the source's definition to go. The agent sees to that later too.
+/// How long an answer waits for the source's definition to go, or its disks to be set aside. The agent sees to that later too.
 const TIDY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the caller is to hear.
@@ -119,14 +120,13 @@ impl Agent {
                 return Answer::NotYet;
             }
         }
-        if is_elsewhere {
-            await_tidied(*id);
-        }
+        // A disk that the caller deleted before its renaming would pass for one that is not mounted.
+        await_tidied(|open| open.id == *id && (is_elsewhere || open.has_stale_files()));
         answer
     }
 
     /// The latest move of that domain from this host, if its call may still wait for the destination's word.
-    pub(super) fn move_in_doubt(&self, vm: &str) -> Option<MigrationId> {
+    pub fn move_in_doubt(&self, vm: &str) -> Option<MigrationId> {
         let all = self.engine.moves().into_iter().map(|moving| moving.migration());
         let last = all.filter(|known| known.vm == vm).max_by_key(|known| known.epoch)?;
         let has_stayed = last.failure.as_ref()?.vm_outcome == VmOutcome::Stayed;
@@ -135,9 +135,9 @@ impl Agent {
     }
 }
 
-fn await_tidied(id: MigrationId) {
+fn await_tidied(is_untidy: impl Fn(&Unsettled) -> bool) {
     let deadline = Instant::now() + TIDY_TIMEOUT;
-    while decant_domain::unsettled().iter().any(|open| open.id == id) && Instant::now() < deadline {
+    while decant_domain::unsettled().iter().any(&is_untidy) && Instant::now() < deadline {
         std::thread::sleep(RETRY_INTERVAL);
     }
 }
