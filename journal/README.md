@@ -747,3 +747,5 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SK3](bug-shrink-under-a-filter.md). After a shrink and a growth under a filter, a guest read its old data.
 - [A move aborted QEMU 7.2, if a disk had subclusters and `copy_on_read`](bug-subclusters-under-a-filter.md).
 - [A neighbour's stop failed the moves of every guest on its base](bug-neighbours-stop-fails-a-move.md).
+- [R7-XP6](bug-lost-server-stays-barred.md). A server that was lost in a block migration could never come back by a cold move.
+- [R7-XP7](bug-reclaim-leaves-the-call-open.md). After a guest was taken back, the proxy told Nova to delete its disk.
