@@ -749,3 +749,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A neighbour's stop failed the moves of every guest on its base](bug-neighbours-stop-fails-a-move.md).
 - [R7-XP6](bug-lost-server-stays-barred.md). A server that was lost in a block migration could never come back by a cold move.
 - [R7-XP7](bug-reclaim-leaves-the-call-open.md). After a guest was taken back, the proxy told Nova to delete its disk.
+- [A power cut just after a write emptied an arrived guest's TPM](bug-power-cut-empties-an-arrived-tpm.md).
