@@ -227,7 +227,7 @@ impl Libvirt {
             } else if image.only_defined {
                 // No QEMU opens it in this move, so nothing later may expect to find it open.
                 let proof = verify(storage, &path, expected, &self.vouched_directories);
-                proof.map_err(|why| format!("in its definition, {why}"))?;
+                proof.map_err(|why| super::shares::explain(image, &why))?;
             } else {
                 proven.push(self.prove(
                     storage,
