@@ -224,6 +224,7 @@ impl Opening<'_> {
             options,
             flash: xml.writable_flash(),
             watches: None.into(),
+            other_writers: None.into(),
             state: None.into(),
         });
         (this.watch, this.offered_definition) = (job.watch().cloned(), offer.definition.clone());

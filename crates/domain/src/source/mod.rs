@@ -20,6 +20,7 @@ use decant_memory::WriteLog;
 use decant_sabotage::Sabotage;
 use decant_vmm::disks::Hashed;
 use decant_vmm::qemu::{Disks, await_completions, await_reads, vcpu_threads};
+use decant_vmm::storage::Stat;
 use decant_vmm::{
     Attachment, DiskMirror, Error, Interruption, Invitation, MirrorFigures, MirrorLimits,
 };
@@ -282,6 +283,10 @@ impl Departure {
         self.sending.as_ref().ok_or_else(|| Error::failed("be sent", "its move has ended"))
     }
 
+    fn hashed_files(&self) -> Vec<Stat> {
+        self.hashed.lock().iter().flatten().map(|file| *file.stat()).collect()
+    }
+
     fn cut_mirror(&self) {
         self.relay.get().filter(|_| self.mirrored_disks() > 0).inspect(|relay| relay.close());
     }
@@ -491,6 +496,7 @@ impl Mover for Departure {
         self.log.iter().for_each(|log| log.stop());
         self.hashed.lock().take();
         self.mirror.close_images();
+        self.sending.iter().for_each(|sending| *sending.other_writers.lock() = None);
         self.attempt(Goal::Conclude(end))
     }
 
@@ -519,6 +525,7 @@ impl StreamSender for Departure {
         {
             return Err(Error::failed("hand its disks over", refusal));
         }
+        self.sending()?.check_other_writers(&self.copy)?;
         // A query can fail while QEMU is busy. Perform's own answer says if the stream has.
         let job = self.with_monitor(|monitor| monitor.job(&self.copy.domain, false));
         Ok(job.ok().flatten().as_ref().map(stream::figures))
@@ -527,7 +534,7 @@ impl StreamSender for Departure {
 
 impl DiskMirror for Departure {
     fn start(&self, invitation: &Invitation, rate: Option<u64>) -> Result<(), Error> {
-        self.mirror.start(&self.copy, (self.relay()?, rate), invitation)
+        self.mirror.start(&self.copy, (self.relay()?, rate), invitation, &self.hashed_files())
     }
 
     fn poll(&self, limits: MirrorLimits) -> Result<MirrorFigures, Error> {

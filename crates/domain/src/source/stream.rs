@@ -15,12 +15,15 @@ use crate::carrier::flash::FlashWatch;
 use crate::carrier::qemu_log::Drain;
 use crate::carrier::sockets::Sockets;
 use crate::carrier::{qemu, qemu_tls};
+use crate::copy::DomainCopy;
 use crate::inventory::open_images::ImageWatch;
 use crate::read_status;
 use crate::storage::images::bitmap_storage::NodesWithBitmaps;
+use crate::storage::mirror::other_writers::OtherWriters;
 use crate::storage::network::stream_watch::StreamWatch;
 
 const ACTION: &str = "be sent";
+const COPY_ACTION: &str = "copy its disks";
 
 /// How long a QEMU that has sent its guest is given to say so.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,8 +40,17 @@ pub(super) struct Sending {
     pub flash: Vec<Flash>,
     /// While Perform runs.
     pub watches: Mutex<Option<(ImageWatch, StreamWatch)>>,
+    /// Of the disks that it copies.
+    pub other_writers: Mutex<Option<OtherWriters>>,
     /// Stands for the device state: Perform's answer, and then the flash if that has changed.
     pub state: Mutex<Option<Vec<u8>>>,
+}
+
+impl Sending {
+    pub fn check_other_writers(&self, copy: &DomainCopy) -> Result<(), Error> {
+        let checked = self.other_writers.lock().iter_mut().try_for_each(OtherWriters::check);
+        checked.map_err(|why| copy.blame(COPY_ACTION, why))
+    }
 }
 
 /// One run of the stream.
@@ -78,6 +90,11 @@ impl Stream {
         let sockets = sockets.map_err(|why| failed(&why))?;
         let mut sent = job.disks(domain, false).map_err(|why| failed(&why))?;
         sent.retain(|disk| qemu::copies(&sending.options, disk));
+        if !sent.is_empty() {
+            let watch = OtherWriters::watch(job, process, &sent, &departure.hashed_files());
+            *sending.other_writers.lock() = watch;
+            sending.check_other_writers(copy)?;
+        }
         let with_bitmaps =
             NodesWithBitmaps::query(job, domain, &sent).map_err(|why| failed(&why))?;
         let flash = FlashWatch::start(&sending.flash).map_err(|why| failed(&why))?;
@@ -141,6 +158,9 @@ impl Stream {
 
     pub fn collect(self, departure: &Departure, job: &mut Connection) -> Result<Sent, Error> {
         let copy = &departure.copy;
+        let other_writers = departure.sending()?.other_writers.lock().take();
+        let checked = other_writers.iter().try_for_each(OtherWriters::check_last);
+        checked.map_err(|why| copy.blame(COPY_ACTION, why))?;
         self.with_bitmaps.check_stored(job, &copy.domain).map_err(|why| copy.blame(ACTION, why))?;
         let flash = self.flash.map(|flash| flash.finish(job, copy)).transpose();
         let flash = flash.map_err(|why| copy.blame(ACTION, why))?.unwrap_or_default();

@@ -1,10 +1,14 @@
 //! Tells whether anyone but a disk's own writers has had one of its files open for writing. No bitmap has such a
 //! write, and the file's times do not show it beside those of its own writers.
 //!
-//! fanotify names each process that opens a file, or closes it after opening it for writing. A writer that has
-//! yet to close is looked for in `/proc`, at the start and after each open by a stranger.
+//! fanotify names each process that opens an image, or closes it after opening it for writing. A writer that has
+//! yet to close is looked for in `/proc` and among the loop devices, at the start and after each open by a stranger.
+//!
+//! libvirt opens a base for writing whenever a domain on it stops, only to lock it, and LVM does so to devices.
+//! So of those two kinds, fanotify is asked for writes instead of closes.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -18,8 +22,8 @@ const LOCK_MANAGER: &str = "virtlockd\n";
 /// Watches some files until it is dropped, or its agent ends.
 pub(crate) struct WriterWatch {
     storage: Storage,
-    /// `None` if there is no file.
-    watch: Option<Handle>,
+    /// That of the plain files, and that of the devices.
+    watches: [Option<Handle>; 2],
     files: Vec<Watched>,
     seen: Mutex<Seen>,
 }
@@ -28,8 +32,29 @@ struct Watched {
     path: PathBuf,
     handle: Handle,
     stat: Stat,
-    /// Set for a base, which nobody at all may write to.
-    stamp: Option<Stamp>,
+    /// The last part of the path, once its links are followed.
+    real_name: Option<OsString>,
+    role: Role,
+}
+
+enum Role {
+    Image,
+    /// Nobody at all may write to it, or set its time.
+    Base(Stamp),
+    /// Its time may be set, as Nova does whenever it uses a base.
+    TouchableBase,
+}
+
+impl Watched {
+    /// Whether to have it open for writing counts as a write.
+    fn is_exclusive(&self) -> bool {
+        match self.role {
+            Role::Image => true,
+            // A device's times show no write.
+            Role::Base(_) => self.stat.is_device(),
+            Role::TouchableBase => false,
+        }
+    }
 }
 
 /// Shows a write by another host too.
@@ -60,19 +85,54 @@ enum Search {
 impl WriterWatch {
     /// Watches the `images` that are being written, and the `bases` below them.
     pub fn start(images: &[PathBuf], bases: &[PathBuf]) -> io::Result<Self> {
-        let (storage, mut watch, mut files) = (Storage::spawn()?, None, Vec::new());
-        for path in images.iter().chain(bases) {
-            let handle = storage.find(path)?;
-            let unwatched = |error| {
-                io::Error::other(format!("cannot watch `{}` by fanotify: {error}", path.display()))
-            };
-            watch = Some(storage.watch_users(handle, watch).map_err(unwatched)?);
-            let stat = storage.cached_stat(handle)?;
-            let stamp = bases.contains(path).then(|| Stamp::of(&storage, handle)).transpose()?;
-            files.push(Watched { path: path.clone(), handle, stat, stamp });
-        }
         let seen = Seen { has_writer: false, openers: BTreeSet::new(), has_searched: false }.into();
-        Ok(Self { storage, watch, files, seen })
+        let mut this =
+            Self { storage: Storage::spawn()?, watches: [None; 2], files: Vec::new(), seen };
+        for path in images.iter().chain(bases) {
+            let handle = this.storage.find(path)?;
+            let role = match bases.contains(path) {
+                true => Role::Base(Stamp::of(&this.storage, handle)?),
+                false => Role::Image,
+            };
+            this.add(path, handle, role)?;
+        }
+        Ok(this)
+    }
+
+    /// Also watches a base for writes and for a new size, but not for a new time, unless it is one of the
+    /// `excepted`. No look at it waits for its server.
+    pub fn add_touchable_base(&mut self, path: &Path, excepted: &[Stat]) -> io::Result<()> {
+        let handle = self.storage.find(path)?;
+        let stat = self.storage.cached_stat(handle)?;
+        match excepted.iter().any(|other| other.is_same(&stat)) {
+            true => Ok(()),
+            false => self.add(path, handle, Role::TouchableBase),
+        }
+    }
+
+    fn add(&mut self, path: &Path, handle: Handle, role: Role) -> io::Result<()> {
+        let stat = self.storage.cached_stat(handle)?;
+        let real_name = fs::canonicalize(path).ok().and_then(|real| Some(real.file_name()?.into()));
+        let file = Watched { path: path.into(), handle, stat, real_name, role };
+        let events = match (file.is_exclusive(), stat.is_device()) {
+            (true, false) => libc::FAN_OPEN | libc::FAN_CLOSE_WRITE,
+            (true, true) => libc::FAN_OPEN | libc::FAN_MODIFY,
+            (false, _) => libc::FAN_MODIFY,
+        };
+        let watch = &mut self.watches[usize::from(stat.is_device())];
+        match self.storage.watch_users(handle, events, *watch) {
+            Ok(joined) => *watch = Some(joined),
+            // The `/dev` of an old kernel has no handles.
+            Err(error) if stat.is_device() => {
+                tracing::warn!(%error, ?path, "only a device's present writers are seen");
+            }
+            Err(error) => {
+                let why = format!("cannot watch `{}` by fanotify: {error}", path.display());
+                return Err(io::Error::other(why));
+            }
+        }
+        self.files.push(file);
+        Ok(())
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -81,7 +141,9 @@ impl WriterWatch {
 
     /// Whether another host could write to one of the images unseen.
     pub fn has_blind_spot(&self) -> io::Result<bool> {
-        for Watched { stat, .. } in self.files.iter().filter(|file| file.stamp.is_none()) {
+        for Watched { stat, .. } in
+            self.files.iter().filter(|file| matches!(file.role, Role::Image))
+        {
             if stat.is_device() || self.storage.is_on_network(stat)? {
                 return Ok(true);
             }
@@ -128,24 +190,47 @@ impl WriterWatch {
                 );
             }
             seen.has_searched = true;
-            seen.has_writer = pids.iter().any(|&pid| self.has_open(pid) && is_stranger(pid, own));
+            seen.has_writer = pids.iter().any(|&pid| self.has_open(pid) && is_stranger(pid, own))
+                || self.has_loop_device();
             // A writer may have closed its file during the search.
             self.read_events(seen, own)?;
         }
-        for Watched { handle, stamp, .. } in &self.files {
-            if let Some(then) = stamp {
-                seen.has_writer |= Stamp::of(&self.storage, *handle)? != *then;
-            }
+        for Watched { handle, stat, role, .. } in &self.files {
+            seen.has_writer |= match role {
+                Role::Image => false,
+                Role::Base(then) => Stamp::of(&self.storage, *handle)? != *then,
+                Role::TouchableBase => self.storage.cached_stat(*handle)?.bytes != stat.bytes,
+            };
         }
         Ok(())
     }
 
     fn read_events(&self, seen: &mut Seen, own: &[u32]) -> io::Result<()> {
-        let Some(watch) = self.watch else { return Ok(()) };
-        let users = self.storage.users(watch)?;
-        seen.has_writer |= users.writers.iter().any(|&pid| is_stranger(pid, own));
-        seen.openers.extend(users.openers.into_iter().filter(|&pid| is_stranger(pid, own)));
+        for &watch in self.watches.iter().flatten() {
+            let users = self.storage.users(watch)?;
+            seen.has_writer |= users.writers.iter().any(|&pid| is_stranger(pid, own));
+            seen.openers.extend(users.openers.into_iter().filter(|&pid| is_stranger(pid, own)));
+        }
         Ok(())
+    }
+
+    /// Whether a loop device can write to one of the files. The kernel holds that open, and no process does.
+    fn has_loop_device(&self) -> bool {
+        let devices = fs::read_dir("/sys/block").into_iter().flatten().flatten();
+        devices.map(|device| device.path()).any(|device| {
+            let read = |name: &str| fs::read_to_string(device.join(name));
+            read("loop/backing_file").is_ok_and(|backing| {
+                let backing = Path::new(backing.trim_end_matches('\n'));
+                // The name comes first, since other storage may hang.
+                self.exclusive_files().any(|file| {
+                    file.real_name.as_deref() == backing.file_name() && is_at(&file.stat, backing)
+                })
+            }) && read("ro").is_ok_and(|flag| flag.trim() == "0")
+        })
+    }
+
+    fn exclusive_files(&self) -> impl Iterator<Item = &Watched> {
+        self.files.iter().filter(|file| file.is_exclusive())
     }
 
     /// Whether that process has one of the files open for writing.
@@ -163,13 +248,16 @@ impl WriterWatch {
         }
         let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
         let inode = info.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok());
-        self.files.iter().any(|Watched { path, stat, .. }| {
+        self.exclusive_files().any(|Watched { path, stat, .. }| {
             // A kernel before 5.14 does not give the inode.
             inode.map_or(name.file_name() == path.file_name(), |inode: u64| inode == stat.inode)
-                && fs::metadata(&link)
-                    .is_ok_and(|file| (file.dev(), file.ino()) == (stat.device, stat.inode))
+                && is_at(stat, link.as_ref())
         })
     }
+}
+
+fn is_at(stat: &Stat, path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|file| (file.dev(), file.ino()) == (stat.device, stat.inode))
 }
 
 fn is_stranger(pid: u32, own: &[u32]) -> bool {

@@ -15,6 +15,7 @@
 #include <sys/fanotify.h>
 #include <sys/fsuid.h>
 #include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/socket.h>
@@ -23,7 +24,7 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE, WATCH_USERS, NEXT_USER };
+enum { FIND, FIND_OPEN, STAT, OPEN, READ, SIZE, LOCK, TEST_LOCK, LOCK_TO_WRITE, TEST_WRITE_LOCKS, MARK, TAKE, SEND, COPY, CHOWN, CACHES_WRITES, KEEP, WATCH, EVENTS, LEASE, WATCH_USERS, NEXT_USER, COUNT_USERS };
 
 /* A marker must not outlast a move that was never ordered. */
 #define IDLE_MS 300000
@@ -242,21 +243,37 @@ static long lease(const char *link, int kind)
     return is_granted;
 }
 
-/* Adds a file to the `group`, or to a new one if that is negative. */
-static long watch_users(const char *link, int group)
+/* Adds a file to the `group`, or to a new one if that is negative. Only a group that names its files by
+ * handles hears of a device, and not every file system has those. */
+static long watch_users(const char *link, int group, uint32_t events)
 {
-    int fd = group < 0 ? fanotify_init(FAN_CLASS_NOTIF | FAN_NONBLOCK, O_RDONLY) : group;
-    return fd < 0 || fanotify_mark(fd, FAN_MARK_ADD, FAN_OPEN | FAN_CLOSE_WRITE, AT_FDCWD, link) < 0 ? -1 : fd;
+    struct statx file;
+    if (statx(AT_FDCWD, link, AT_STATX_DONT_SYNC, STATX_TYPE, &file) < 0)
+        return -1;
+    unsigned flags = FAN_CLASS_NOTIF | FAN_NONBLOCK | (S_ISBLK(file.stx_mode) ? FAN_REPORT_FID : 0);
+    int fd = group < 0 ? fanotify_init(flags, O_RDONLY) : group;
+    return fd < 0 || fanotify_mark(fd, FAN_MARK_ADD, events, AT_FDCWD, link) < 0 ? -1 : fd;
 }
 
-/* Gives twice the process's number, and one more if it has closed a file that it had open for writing. */
+/* The kernel counts only each event's header. */
+static long count_users(int fd)
+{
+    int bytes;
+    return ioctl(fd, FIONREAD, &bytes) < 0 ? -1 : bytes / (long)FAN_EVENT_METADATA_LEN;
+}
+
+/* Gives twice the process's number, and one more if it has done more than open a file. */
 static long next_user(int fd)
 {
-    struct fanotify_event_metadata event;
-    if (read(fd, &event, sizeof event) < 0)
-        return -1;
-    close(event.fd);
-    return event.mask & FAN_Q_OVERFLOW ? 1 : 2L * event.pid + !!(event.mask & FAN_CLOSE_WRITE);
+    struct { struct fanotify_event_metadata head; char handle[256]; } event;
+    /* The shortest read that succeeds takes just one event. */
+    for (size_t length = sizeof event.head; read(fd, &event, length) < 0; length += 4)
+        if (errno != EINVAL || length == sizeof event)
+            return -1;
+    close(event.head.fd);
+    if (event.head.mask & FAN_Q_OVERFLOW)
+        return 1;
+    return 2L * event.head.pid + !!(event.head.mask & (FAN_CLOSE_WRITE | FAN_MODIFY));
 }
 
 static long serve(int fd, int64_t number, char *path)
@@ -282,8 +299,9 @@ static long serve(int fd, int64_t number, char *path)
     case WATCH: sprintf(path, "/proc/self/fd/%d", fd); return watch(path);
     case EVENTS: return events(fd);
     case LEASE: sprintf(path, "/proc/self/fd/%d", fd); return lease(path, number);
-    case WATCH_USERS: sprintf(path, "/proc/self/fd/%d", fd); return watch_users(path, number);
+    case WATCH_USERS: sprintf(path, "/proc/self/fd/%d", fd); return watch_users(path, number >> 32, (uint32_t)number);
     case NEXT_USER: return next_user(fd);
+    case COUNT_USERS: return count_users(fd);
     case CHOWN: return fchownat(fd, "", number >> 32, (uint32_t)number, AT_EMPTY_PATH);
     case CACHES_WRITES: return caches_writes(fd, path);
     }

@@ -68,6 +68,7 @@ enum Operation {
     Lease,
     WatchUsers,
     NextUser,
+    CountUsers,
 }
 
 /// One helper. Dropping it closes its files, and removes its markers.
@@ -128,7 +129,7 @@ pub fn is_helper(pid: u32) -> bool {
 pub struct Users {
     /// Those that have opened one, in any mode.
     pub openers: BTreeSet<u32>,
-    /// Those that have closed one which they had open for writing, or mapped so.
+    /// Those that have written to one, or closed one which they had open for writing or mapped so.
     pub writers: BTreeSet<u32>,
 }
 
@@ -299,23 +300,31 @@ impl Storage {
         self.on(Operation::Lease, file, libc::F_WRLCK.into()).map(|is_granted| is_granted == 0)
     }
 
-    /// Has the kernel note each process that opens a file, or closes it after opening it for writing. The file
-    /// joins an `earlier` watch, if there is one.
-    pub fn watch_users(&self, file: Handle, earlier: Option<Handle>) -> io::Result<Handle> {
-        self.on(Operation::WatchUsers, file, earlier.map_or(-1, |watch| watch.0)).map(Handle)
+    /// Has the kernel note each process that causes one of fanotify's `events` on a file. The file joins an
+    /// `earlier` watch, if there is one. A device can join only another device's.
+    pub fn watch_users(
+        &self,
+        file: Handle,
+        events: u64,
+        earlier: Option<Handle>,
+    ) -> io::Result<Handle> {
+        let group = earlier.map_or(-1, |watch| watch.0);
+        self.on(Operation::WatchUsers, file, group << 32 | events.cast_signed()).map(Handle)
     }
 
     /// The processes that such a [watch](Self::watch_users) has noted since it was last asked.
     pub fn users(&self, watch: Handle) -> io::Result<Users> {
         let mut users = Users::default();
-        loop {
+        // A busy writer would never let the queue run empty.
+        for _ in 0..self.on(Operation::CountUsers, watch, 0)? {
             match self.on(Operation::NextUser, watch, 0) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(users),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
                 Ok(event) if event % 2 == 0 => users.openers.insert((event / 2) as u32),
                 Ok(event) => users.writers.insert((event / 2) as u32),
             };
         }
+        Ok(users)
     }
 
     /// Makes an empty file near `image`, which the helper removes when it ends.

@@ -14,7 +14,7 @@ pub(crate) mod jobs;
 mod machine;
 #[cfg(test)]
 mod model;
-mod other_writers;
+pub(crate) mod other_writers;
 mod seeded;
 
 use std::collections::BTreeMap;
@@ -30,6 +30,7 @@ use decant_libvirt::disks::{Disk, Source};
 use decant_libvirt::{Connection, Domain};
 use decant_sabotage::Sabotage;
 use decant_vmm::blocks::Ticket;
+use decant_vmm::storage::Stat;
 use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -134,6 +135,7 @@ impl Mirror {
         copy: &DomainCopy,
         (relay, rate): (&Arc<dyn Relay>, Option<u64>),
         invitation: &Invitation,
+        hashed: &[Stat],
     ) -> Result<(), Error> {
         let failed = |error: &dyn ToString| copy.blame(ACTION, error.to_string());
         let awaited: Awaited =
@@ -160,9 +162,7 @@ impl Mirror {
         }
         *self.images.lock() = images;
         // Before a seed's own watch is asked, so that no write falls between the two.
-        *self.other_writers.lock() = OtherWriters::watch(&mut monitor, qemu, &self.disks)
-            .inspect_err(|error| tracing::warn!(%error, "only QEMU's writes to its disks are seen"))
-            .ok();
+        *self.other_writers.lock() = OtherWriters::watch(&mut monitor, qemu, &self.disks, hashed);
         self.check_other_writers(copy)?;
         let mut starter = Starter {
             monitor,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use decant_libvirt::Connection;
 use decant_libvirt::disks::Disk;
 use decant_vmm::Process;
+use decant_vmm::storage::Stat;
 
 use crate::storage::writer_watch::WriterWatch;
 
@@ -16,23 +17,44 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
     "another process has had one of them open for writing, and no copy would have what it wrote; \
      try again once it has closed the disk, which `fuser` shows"
 )]
-pub(super) struct OtherWriter;
+pub(crate) struct OtherWriter;
 
-/// Watches the files and devices that a move copies.
-pub(super) struct OtherWriters {
+/// Watches the files and devices that a move copies, and their bases.
+pub(crate) struct OtherWriters {
     watch: WriterWatch,
     own: [u32; 2],
     looked_at: Option<Instant>,
 }
 
 impl OtherWriters {
-    pub fn watch(connection: &mut Connection, qemu: &Process, disks: &[Disk]) -> io::Result<Self> {
-        let mut images = Vec::new();
-        for image in disks.iter().filter_map(|disk| disk.image.as_ref()) {
-            images.extend(connection.path_of(image).map_err(io::Error::other)?);
-        }
+    /// `None` on a host that cannot watch. The files that are `hashed` have a watch of their own.
+    pub fn watch(
+        connection: &mut Connection,
+        qemu: &Process,
+        disks: &[Disk],
+        hashed: &[Stat],
+    ) -> Option<Self> {
+        let mut start = || -> io::Result<WriterWatch> {
+            let (mut images, mut bases) = (Vec::new(), Vec::new());
+            for disk in disks {
+                for source in disk.sources() {
+                    let path = connection.path_of(source).map_err(io::Error::other)?;
+                    if disk.writes_to(source) { &mut images } else { &mut bases }.extend(path);
+                }
+            }
+            let mut watch = WriterWatch::start(&images, &[])?;
+            for base in bases {
+                if let Err(error) = watch.add_touchable_base(&base, hashed) {
+                    tracing::warn!(%error, ?base, "writes to a base are not seen");
+                }
+            }
+            Ok(watch)
+        };
+        let watch = start().inspect_err(
+            |error| tracing::warn!(%error, "only QEMU's writes to its disks are seen"),
+        );
         let own = [qemu.pid().cast_unsigned(), std::process::id()];
-        Ok(Self { watch: WriterWatch::start(&images, &[])?, own, looked_at: None })
+        Some(Self { watch: watch.ok()?, own, looked_at: None })
     }
 
     /// Call it often while the guest runs.
