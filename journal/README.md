@@ -677,6 +677,11 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SD4, SD5](bug-snapshot-in-a-copy-ahead.md). A snapshot and its commit during a copy ahead lost writes, or a whole overlay.
 - [SD6](bug-base-rewritten-in-a-pass.md). A base that was copied again during a pass corrupted the seed.
 - [SD7](bug-upload-is-undone.md). An upload into a running guest's volume was undone by its move.
+- [SK9](bug-write-to-a-volume-is-undone.md). Another process's write to a local volume was undone by its move.
+- [XD1](bug-write-through-a-loop-is-undone.md). A write through a loop device was undone by a move.
+- [XD2](bug-upload-in-a-stream-is-undone.md). An upload during a move by QEMU's stream was undone.
+- [XD3](bug-shared-base-rewritten-in-a-move.md). A shared base that was copied again during a move corrupted the overlay.
+- [XD4](bug-neighbours-stop-voids-a-copy-ahead.md). A neighbour's stop voided every copy ahead on its base.
 - [SD8](bug-copy-ahead-takes-an-old-disk.md). A copy ahead took a guest's old disk, and a cancel deleted it.
 - [SD9](bug-uncounted-device-trusted.md). A device that someone had written to was trusted as a seed.
 - [SD11](bug-clean-trips-over-itself.md). `host clean` removed one old disk of three, and gave a false cause for the rest.
