@@ -16,6 +16,8 @@
 
 The last would serve newer libvirts, but takes one of libvirtd's 20 workers for each copy, for as long as that is held. So a libvirtd is trusted by its version and by its driver's own text (`workarounds/begin_activates.rs`). A QEMU before 10.0 has no such command, and is the only kind that aborts.
 
+The copy is still killed in the end, and not confirmed under that job. A first version confirmed it, which let QEMU close images that a refused resume had opened again (`libvirt/shared-tpm.sh source killed`).
+
 **Cost.** None in a move without that restart.
 
 **Test.** `owner/changed-after-restart.sh`, and the simulator's promise `Unchanged`.

@@ -43,10 +43,12 @@ else
     await 120 eval '[ "$(state b web)" = "paused (migrating)" ]' || fail "no precopy"
     await 30 test -e "$W/b/etc/libvirt/qemu/web.xml"
 fi
+# An agent that runs would open a job again, and no resume would reach QEMU.
+[ "$2" != killed ] || kill -STOP "${AGENT[a]}"
 end "${LIBVIRTD[$loser]}"; add_tpm $loser web; start_libvirtd $loser
 if [ "$2" = killed ]; then
     # b would give back a guest whose source had loaded the bitmap first.
-    kill -STOP "${AGENT[a]}"; rm "$W/struck"; await 120 runs b web || fail "it does not run on b"
+    rm "$W/struck"; await 120 runs b web || fail "it does not run on b"
     v a resume web
     v a qemu-monitor-command web '{"execute":"query-named-block-nodes"}' | grep -q '"name":"one"' || fail "a has not loaded the bitmap"
     kill -CONT "${AGENT[a]}"

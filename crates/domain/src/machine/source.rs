@@ -154,7 +154,7 @@ pub(crate) enum Call {
     /// Connects anew, and waits for any earlier call on the domain.
     Rejoin,
     /// Opens a job on the connection of `Rejoin`, and has libvirtd keep it. Cancelling that job could take the
-    /// disks back, so it is only ever confirmed or hung up.
+    /// disks back, so it only ever ends with QEMU or its connection.
     Reopen,
     /// A cancelled Confirm. It resumes a guest that ran at Begin, and ends anyone's job.
     Cancel,
@@ -632,7 +632,9 @@ impl Attempt<'_> {
     /// With no job the definition outlasts QEMU, and the start blocker guards it meanwhile.
     fn confirm(&mut self, undefines: bool) -> Flow {
         self.join()?;
-        if self.may_run_elsewhere() && self.ask(Question::HasReloadedBitmaps)? {
+        // While the job was lost, a refused resume may have opened the images for writing again.
+        let is_reopened = self.job == Job::Reopened;
+        if self.may_run_elsewhere() && (is_reopened || self.ask(Question::HasReloadedBitmaps)?) {
             self.call(Call::Kill)?;
             return Err(Next::Refused(Refusal::Unkilled));
         }
