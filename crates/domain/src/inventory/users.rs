@@ -14,6 +14,7 @@ use decant_vmm::storage::{Stat, Storage};
 
 use super::real_paths::read_header;
 use crate::inventory::Inventory;
+use crate::workarounds::definition_probe;
 
 /// libvirt follows no longer chain of backing files.
 const MAX_CHAIN: usize = 200;
@@ -26,8 +27,10 @@ pub(crate) fn users(
     only_writers: bool,
 ) -> io::Result<Vec<Domain>> {
     let mut users = Vec::new();
+    // A probe has the disks of whichever domain is being tried, and never runs.
+    let is_real = |domain: &Domain| domain.name != definition_probe::NAME;
     for Inventory { domain, is_active, files, .. } in
-        Inventory::of_host(libvirt, |_| true).map_err(io::Error::other)?
+        Inventory::of_host(libvirt, is_real).map_err(io::Error::other)?
     {
         // One helper would run out of descriptors on a host with many domains.
         let storage = Storage::spawn()?;

@@ -5,6 +5,8 @@
 //! goes as an image of its own, which no QEMU opens.
 
 use std::collections::BTreeSet;
+use std::collections::VecDeque;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -98,6 +100,23 @@ fn mark_share(marks: &Marks, share: &Path) -> io::Result<Vec<(PathBuf, Expected)
     with_mounts_below(&real, &mounts_of("self")?).into_iter().map(mark).collect()
 }
 
+/// The regular file nearest to the top of a mount, among its first entries. Other mounts below it do not count.
+fn first_file(mount: &Path) -> io::Result<Option<PathBuf>> {
+    let device = fs::metadata(mount)?.dev();
+    let mut entries = VecDeque::from_iter(fs::read_dir(mount)?.flatten().take(MAX_ENTRIES));
+    let mut room = MAX_ENTRIES - entries.len();
+    while let Some(entry) = entries.pop_front() {
+        let Ok(metadata) = entry.metadata() else { continue };
+        if metadata.is_file() {
+            return Ok(Some(entry.path()));
+        } else if metadata.is_dir() && metadata.dev() == device {
+            let below = fs::read_dir(entry.path()).into_iter().flatten().flatten();
+            entries.extend(below.take(room).inspect(|_| room -= 1));
+        }
+    }
+    Ok(None)
+}
+
 /// Where no marker can be made, one of the files stands for its directory, and is proven as a disk is.
 fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
     let (storage, marker) = (&marks.storage, rand::random());
@@ -109,11 +128,7 @@ fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
                 return Ok((path, Expected::Marked { name, marker, lock: None, bytes: Some(0) }));
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-            Err(_) => {
-                let mut entries = fs::read_dir(mount)?.flatten().take(MAX_ENTRIES);
-                let file = entries.find(|entry| entry.file_type().is_ok_and(|kind| kind.is_file()));
-                file.map(|entry| entry.path())
-            }
+            Err(_) => first_file(mount)?,
         },
         _ => Some(mount.into()),
     };
