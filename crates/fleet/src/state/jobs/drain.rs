@@ -6,6 +6,7 @@ use decant_api::rollout::Unmovable;
 use decant_api::{Vm, VmState};
 
 use crate::planner::{self, Refusals, Snapshot};
+use crate::state::HostIntent;
 use crate::state::moves::record::MoveRecord;
 use crate::state::{Error, Fleet, HostRecord};
 
@@ -29,7 +30,8 @@ impl Fleet {
         self.check_can_open(name)?;
         self.end_consolidation(name);
         // With no rollout to judge a canary that is open already, this is the operator's word for its patch.
-        let vouches_for_patch = !(self.is_rolling() || self.hosts[name].intent.cordoned);
+        let HostIntent { cordoned, rollout_step, .. } = &self.hosts[name].intent;
+        let vouches_for_patch = !(*cordoned || self.is_rolling() && rollout_step.is_some());
         self.amend(name, |intent| {
             intent.untried_kernel.take_if(|_| vouches_for_patch);
             intent.set_cordon(false);

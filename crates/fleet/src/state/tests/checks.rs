@@ -227,6 +227,27 @@ fn a_guest_that_dies_on_an_aborted_rollouts_canary_bars_that_kernel_until_it_is_
 }
 
 #[test]
+fn a_spare_that_has_passed_empty_is_the_next_rollouts_canary() {
+    let mut script = Script::new();
+    script.fleet.use_hooks(Hooks { checks: true, ..Hooks::default() });
+    let checks = Checks { skip_patched: true, kernel: Some("new".into()), ..one_canary() };
+    let policy = Policy { checks: checks.clone(), ..Policy::default() };
+    script.fleet.cordon("b").unwrap();
+    script.fleet.start_rollout(StartRollout { hosts: vec!["b".into()], policy }, 0).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+    boots(&mut script, "second", "new");
+    script.fleet.patch_done("b").unwrap();
+    for _ in 0..9 {
+        script.now_ms += 20 * MINUTE_MS;
+        script.step();
+    }
+    assert_eq!(script.fleet.rollout_state(), Some(&State::Finished));
+    script.fleet.uncordon("b").unwrap();
+    start(&mut script, checks).unwrap();
+    assert_eq!(handovers(&mut script), ["b"]);
+}
+
+#[test]
 fn a_silent_host_is_not_skipped_for_its_last_known_kernel() {
     let mut script = Script::new();
     boots(&mut script, "first", "new");

@@ -606,13 +606,17 @@ impl Fleet {
 
 impl HostRecord {
     /// Whether a rollout with these checks leaves the host out.
-    pub(in crate::state) fn has_patch(&self, Checks { kernel, skip_patched, .. }: &Checks) -> bool {
+    pub(in crate::state) fn has_patch(
+        &self,
+        Checks { kernel, skip_patched, canaries, .. }: &Checks,
+    ) -> bool {
         // A silent host may have fallen back since its last report.
         *skip_patched
             && self.reachable
             && self.kernel() == kernel.as_deref()
             && !self.intent.has_bad_patch
             && !self.needs_another_trial()
+            && !(*canaries > 0 && self.is_untried_spare())
     }
 }
 

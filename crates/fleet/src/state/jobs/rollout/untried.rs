@@ -123,6 +123,12 @@ impl HostRecord {
         self.untried_kernel().is_some_and(|untried| !untried.has_passed_empty)
     }
 
+    /// Whether the host has passed empty and could take guests now. A rollout with canaries gives it another
+    /// turn, since it may have the only room for their VMs.
+    pub(super) fn is_untried_spare(&self) -> bool {
+        self.has_passed_empty() && !self.has_guests() && !self.intent.cordoned
+    }
+
     pub(super) fn has_passed_empty(&self) -> bool {
         self.intent.untried_kernel.as_ref().is_some_and(|untried| untried.has_passed_empty)
     }
