@@ -176,7 +176,8 @@ fn a_silent_canary_fails_only_after_any_patched_hosts_time() {
         script.fleet.handle_unreachable("b", "cut off");
         for step_ms in [0, silence_ms] {
             script.now_ms += step_ms;
-            unanswered(&mut script);
+            let orders = unanswered(&mut script);
+            assert!(is_drained || orders.is_empty(), "{orders:?}");
         }
         assert_eq!(is_paused(&script), has_failed);
         if has_failed {

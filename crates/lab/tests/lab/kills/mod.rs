@@ -33,7 +33,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::qemu::in_sandbox;
 
 const RESUME: Call = Remote(28);
-const SET_AUTOSTART: Call = Remote(29);
 const SUSPEND: Call = Remote(34);
 const BEGIN: Call = Remote(302);
 const PREPARE: Call = Remote(303);
@@ -68,7 +67,8 @@ fn steps(carrier: MigrationEngine) -> [Step; 10] {
         (Destination, Before(FINISH), Committed),
         (Destination, After(FINISH), Committed),
         (Destination, After(RESUME), Resumed),
-        (Destination, After(SET_AUTOSTART), Resumed),
+        // The first call after the definition and its autostart are on the disk.
+        (Destination, After(Qmp("announce-self")), Resumed),
         (Source, Before(CONFIRM), Resumed),
     ]
 }
