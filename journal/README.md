@@ -755,3 +755,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-XP6](bug-lost-server-stays-barred.md). A server that was lost in a block migration could never come back by a cold move.
 - [R7-XP7](bug-reclaim-leaves-the-call-open.md). After a guest was taken back, the proxy told Nova to delete its disk.
 - [A power cut just after a write emptied an arrived guest's TPM](bug-power-cut-empties-an-arrived-tpm.md).
+- [A backend's qcow2 over NBD, or its VDI file, loses the guest's writes in a move](bug-tables-in-the-backend.md).
+- [A cancelled move's copy in a device starts, if the guest is defined there later](bug-defined-after-a-cancel.md).
+- [A mount that only the destination has within a virtiofs share is not seen](bug-mount-on-the-destination.md).
+- [A read-only virtiofs share with only directories at its top was refused](bug-share-of-directories.md).
+- [A dry run's probe barred a copy ahead](bug-probe-counts-as-a-user.md).
