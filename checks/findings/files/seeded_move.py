@@ -343,7 +343,13 @@ class SeededMove(Move):
         super().mend()
         # A source that is cut off holds its copy until it hears from the destination.
         if "cut" in self.kinds:
-            wait(lambda: "held" not in self.states(self.source) or time.sleep(0.2), 30)
+            wait(lambda: self.has_let_go() or time.sleep(0.2), 30)
+
+    def has_let_go(self) -> bool:
+        # ARP may still take the host for gone.
+        with suppress(OSError):
+            return "held" not in self.states(self.source)
+        return False
 
     def await_end(self, caller: subprocess.Popen[str]) -> None:
         super().await_end(caller)
