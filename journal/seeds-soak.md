@@ -6,6 +6,8 @@ So it would seldom hit such a gap, and never has the bitmap that a retry or the 
 
 ## Design
 
+This is the soak as it was built for 0.4.0. [The busy soak](#the-busy-soak) says what it has gained since.
+
 `checks/findings/files/seeds.py SEED MOVES` has the hosts, the faults and the judge of endings of that soak. A domain has one to three disks of 16 to 28 MiB, and moves to and fro six times. For each move it draws:
 
 1. A copy ahead: none, a whole one, or one that is still under way.
@@ -46,7 +48,7 @@ A seed fixes what is drawn, but not the timing.
 | An old disk that may be needed is never written | `UnrelatedOldDiskReused`, `ChangedOldDiskReused` | 2 | The file has gone. |
 | No guest can start on a seed | `LentSeedForgotten` | 2 | A file with the disk's name |
 
-**Five were not caught,** and are left out of `planted.py`:
+**Five were not caught** [at first](#the-five-planted-bugs):
 
 | bug | aimed moves | why not | the test of that rule |
 | --- | --- | --- | --- |
@@ -106,3 +108,73 @@ Three seeds of `soak.py`, of 34 moves each, passed on a build with seeds from be
 16 more fresh seeds, with those changes of the soak and half of BF1's fix, on 7 cores at a load of 70 to 130. **It did not pass:** 15 seeds did, with 990 moves.
 Seed 977383, on QEMU 7.2, met [LB1](bug-lb1-backup-meets-the-mirror.md) in move 6.0, and its next move failed for the libvirtd that had crashed. Its move 8.2 then never ended, which was not traced: that host still had the domain that libvirt had lost.
 Of 1,030 moves that ended, 775 moved, 187 stayed, and in 66 a fault ended the guest. No block was wrong. The changes of the soak's judge and timing have had no second reader.
+
+## The busy soak
+
+**The problem.** 0.4.0 came through those three thousand moves with no block made wrong, and an outside test then lost data with it in ten ways, most with no fault.
+The guest had one request in flight. Every host had ext4. No disk had an I/O thread, a filter or a base on a device. A tenant's command never met a pass at a chosen step, and a guest was seldom restarted after its move.
+
+**Choice.** The soak was extended, and not replaced by the outside test's. That one's guest keeps its hashes in its own RAM, so it can judge nothing after a power cut. This one's ledger is on the console.
+
+| now | for |
+| --- | --- |
+| Up to 12 requests in flight, about 500 a second, or 2,000 in a hurry. Zeros by request and as data, discards, and data and zeros in turn within one cluster. | SD1, SD10 |
+| Each host has ext4 or XFS. A quarter of the disks have `copy_on_read`, and an eighth an I/O thread. | SD1, SD4 |
+| An overlay on a shared device. A base that is listed nowhere, in the definition, or in the live XML too. | SD2, SD3 |
+| A snapshot and its commit, each at one of a copy ahead's commands to QEMU. Other events in the middle of a copy that then goes on. | SD4, SD5 |
+| Another writer of a running raw disk, after a copy ahead or in a move. The guest leaves 32 blocks to it. A base that is copied again in place. | SD6, SD7 |
+| Every old disk must stay byte for byte. | SD8 |
+| A restart and a second scan after four moves in ten. `qemu-img check` at each orderly stop. | SD3, SD10 |
+| Storage that finishes writes out of order (`slow-writes.c`), and gaps of 0.5 s between commands. | The planted bugs |
+
+**What it still does not show.** No request is smaller than 4 KiB. The guest never clears a cluster while it writes to it, since most QEMUs lose that write with no move.
+A domain on a shared device meets no power cut: two hosts are known to share a loop device only while they have one boot ID. `chattr +i` may not fail the writes to an open file on XFS.
+
+### On 0.4.0
+
+Five seeds of five failed on 9ddefed3, with 12 wrong moves in 144. The causes are told by what was drawn, and were not traced.
+
+| wrong moves | how | kind |
+| --- | --- | --- |
+| 5 | Another writer's 32 blocks were lost. | SD7 |
+| 2 | A move of a disk with an I/O thread never ended, on QEMU 10.0. | SD1 |
+| 1 | After a restart, 80 blocks of an overlay on a device had data in place of zeros. | SD3 |
+| 2 | A disk under a filter had its old size, or its data from before a shrink. | SK2, SK3 |
+| 1 | libvirtd 9.0 crashed. | Probably LB1 |
+| 1 | After a way back and a power cut, one cluster had old data in place of zeros, on QEMU 7.2. | Not known |
+
+Aimed at one kind of disk and move, it showed a base through an overlay in 2 moves of 4, and SD4 in 1 of 10. It did **not** show SD5 in 12, nor SD10 in 18. Those rest on their own tests.
+
+### The five planted bugs
+
+All 17 of `planted.py` were caught on 21cd377d, within three moves, and their controls passed. Three others went with the way back.
+
+| bug | what it took |
+| --- | --- |
+| `OverlapsUnordered` | One write in ten waits for up to 100 ms on the destination. 3 and 4 blocks were wrong. |
+| `FlushPassesWrites` | That was not enough, in 16 moves: the agent waits for the late write, which is only not flushed. With the last writes stalled and a power cut, 16 and 22 blocks were wrong. |
+| `SeedWritesUnderMirror` | Clusters of 4 KiB, a seed, a guest in a hurry, and gaps of 0.5 s. 1 and 2 blocks were wrong. |
+| `SeedNotFlushed` | **No guest sees it.** A guest that rests from the mirror's start, and a power cut, showed nothing. As read, a copy ahead flushes again as it seals, and a move as its mirror starts and ends. |
+| `ResentZerosLeftOut` | **No guest sees it,** as above: whatever zeroes a block puts it in the next pass. |
+
+`make planted-seeds` now runs the unit tests of those two with the bug planted, and each must fail.
+
+### What it found
+
+| what | ID |
+| --- | --- |
+| A destination that loses power at the pause aborts the source's QEMU, if a disk has an I/O thread. | SK1 |
+| Under a filter: a grown disk arrives with its old size, or cannot move; nor can one that was block-copied under libvirt 9.0. | [SK2, SK5](bug-disk-changes-under-a-filter.md) |
+| Under a filter, a shrink and a growth after a copy ahead bring old data back. | [SK3](bug-shrink-under-a-filter.md) |
+| Subclusters under a filter abort QEMU 7.2 in a plain move. | [SK4](bug-subclusters-under-a-filter.md) |
+| A repeated `--prepare` gives an old refusal. | [SK6](bug-prepare-repeats-a-refusal.md) |
+| A copy ahead is refused since "the domain `decant-definition-probe` uses it". As read, a dry run beside it has defined the probe with the guest's disks, and `users` does not pass over that. | SK7 |
+| A copy ahead is refused as having no disk, if a snapshot or commit comes as a pass begins. As read, the sender lists the disks twice, and finds no match. | SK8 |
+| Another writer of a volume during a move is not seen, and its write is lost. A fanotify group gets no event for a device unless it has `FAN_REPORT_FID`. | SK9 |
+| A base shows through a flattened disk that has shrunk and grown again. | [SK10](bug-base-shows-through-a-regrown-disk.md) |
+
+**One change of the judge.** After a source's power cut, 21 blocks of a disk with subclusters were wrong. The first had been under an unflushed write, and read as zeros.
+For a write that begins in a new subcluster, QEMU 7.2 first zeroes the whole range in the file. `qemu-io` alone shows that, with a shutdown of ext4. The judge now allows zeros there, until the next flush. That has had no second reader.
+
+**The soak's own mistakes:** a guest outpaced an unseeded mirror on QEMU 7.2 at 200 Mbit/s; a shared loop device outlived a power cut; a base was not mended if only the definition listed it;
+a snapshot over a volume was taken in a copy ahead, and such a guest rightly cannot move; a stall lasted for longer than a pause may; and a host was asked before ARP had found it again.
