@@ -25,7 +25,7 @@ QMP = ["block-dirty-bitmap-add", "block-dirty-bitmap-disable", "block-dirty-bitm
 QMP += ["blockdev-mirror", "job-pause", "job-resume", "block-job-cancel"]
 IN_THE_SEED, BEFORE_THE_PAUSE = "the seed", "Suspend"
 MOMENTS = [IN_THE_SEED] * 8 + [BEFORE_THE_PAUSE] * 3 + QMP + [*CALLS, *SIGHTS[1:]]
-REPORT_TIMEOUT_S = 3
+REPORT_TIMEOUT_S, SHORT_GAP_S = 3, 0.06
 BY_BITMAP, BY_DIGESTS = "a seed, by its bitmap", "a seed, by digests"
 # What can befall a host at any time, and what only a move can meet.
 MISHAPS = ["kill agent", "kill libvirtd", "power cut", "full disk", "cut", "reset connections", "failing writes"]
@@ -72,8 +72,8 @@ class SeededPlan(Plan):
     ends_in_restart: bool = False
     # The destination's storage finishes writes out of order.
     has_slow_writes: bool = False
-    # The longest that one of the commands to QEMU waits.
-    linger_s: float = 0.06
+    # The longest that one of the move's commands to QEMU waits. A copy ahead makes too many for long gaps.
+    linger_s: float = SHORT_GAP_S
 
     def __str__(self) -> str:
         parts = [f"mode {self.mode}", f"{self.mbit or 'any'} Mbit/s", self.is_paused and "paused", self.wants_postcopy and "postcopy", self.ahead and f"{self.ahead} ahead"]
@@ -256,12 +256,12 @@ class SeededMove(Move):
         seeds, compared = said.count("a copy starts from a seed"), said.count("a seed is compared by digests")
         return [BY_BITMAP] * (seeds > compared) + [BY_DIGESTS] * (compared > 0)
 
-    def linger(self, message: bytes) -> None:
+    def linger(self, message: bytes, longest_s: float = SHORT_GAP_S) -> None:
         if is_command(message):
-            time.sleep(self.rng.choice([0, 1 / 3, 1]) * self.plan.linger_s)
+            time.sleep(self.rng.choice([0, 1 / 3, 1]) * longest_s)
 
     def on_message(self, message: bytes) -> None:
-        self.linger(message)
+        self.linger(message, self.plan.linger_s)
         if self.plan.rests_early and b'"blockdev-mirror"' in message and not self.plan.is_paused:
             self.domain.rest()
         if self.plan.moment in QMP and f'"{self.plan.moment}"'.encode() in message and not self.reached.is_set():

@@ -29,6 +29,7 @@ from seeded_move import (
     FAULTS,
     MISHAPS,
     MOMENTS,
+    SHORT_GAP_S,
     SeededMove,
     SeededPlan,
     await_reports,
@@ -93,8 +94,8 @@ def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
         drawn = SeededPlan("the engine", rng.random() < 0.08, rng.random() < 0.3, moment, struck, "", "", next(modes), mbit, ahead, before, ends_in_power_cut)
         drawn.rests_early, drawn.stalls_last_writes = rng.choice([(False, False), (ends_in_power_cut, False), (False, ends_in_power_cut)])
         drawn.ends_in_restart = is_last or rng.random() < 0.3
-        drawn.has_slow_writes = rng.random() < 0.25 and not SUITE.startswith("bookworm")
-        drawn.linger_s = rng.choice([0.06] * 7 + [0.5])
+        drawn.has_slow_writes = rng.random() < 0.25
+        drawn.linger_s = 0.5 if rng.random() < (0.5 if drawn.has_slow_writes else 0.08) else SHORT_GAP_S
         return drawn
 
     for left in range(moves, 0, -MOVES_OF_A_DOMAIN):
@@ -105,7 +106,7 @@ def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
         plans = [plan(*manners[index], aheads[index], index == count - 1) for index in range(count)]
         # There a disk with an I/O thread is not seeded, and its mirror sends 64 KiB for each write.
         if SUITE.startswith("bookworm") and IO_THREAD in "".join(disks):
-            plans = [replace(drawn, mbit=None) for drawn in plans]
+            plans = [replace(drawn, mbit=None, has_slow_writes=False) for drawn in plans]
         yield disks, [without_power_cuts(drawn) for drawn in plans] if has_lun(disks) else plans
 
 
