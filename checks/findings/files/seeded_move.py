@@ -144,6 +144,8 @@ class SeededMove(Move):
 
     def await_fresh(self, caller: subprocess.Popen[str]) -> None:
         can_be_copied = any(disk.can_go_ahead for disk in self.domain.local)
+        # A host keeps the definition of a guest that was lost in a move, and that names the disks' paths.
+        can_be_copied &= self.destination.state(self.name) == "undefined"
         can_be_copied &= not self.domain.has_io_thread or SUITE.endswith("backports")
         if not wait(lambda: caller.poll() is not None, 120) or (caller.returncode and can_be_copied):
             caller.kill()
@@ -356,6 +358,8 @@ class SeededMove(Move):
         for host in self.hosts.values():
             host.on_message = host.on_call = lambda _: None
         self.destination.slow_writes(False)
+        # Before QEMU 8.2 nothing slows a guest that outpaces its copy, so there slow storage is a fault.
+        self.outcome.was_disturbed |= self.plan.has_slow_writes and SUITE.startswith("bookworm") and "faster than they are copied" in self.said
         if any(kind == "tenant resize" and command.returncode == 0 for kind, command in self.commands):
             self.domain.note_resize(self.resized)
 
