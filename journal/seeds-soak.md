@@ -143,7 +143,8 @@ Five seeds of five failed on 9ddefed3, with 12 wrong moves in 144. The causes ar
 | 1 | libvirtd 9.0 crashed. | Probably LB1 |
 | 1 | After a way back and a power cut, one cluster had old data in place of zeros, on QEMU 7.2. | Not known |
 
-Aimed at one kind of disk and move, it showed a base through an overlay in 2 moves of 4, and SD4 in 1 of 10. It did **not** show SD5 in 12, nor SD10 in 18. Those rest on their own tests.
+Aimed at one kind of disk and move, it showed a base through an overlay in 2 moves of 4, and SD4 in 1 of 10. It did **not** show SD5 in 12, which rests on its own test.
+Nor did it show SD10 in 18. With slow storage and long gaps on QEMU 7.2, 2 of 14 such moves had wrong blocks, so it now draws those there too.
 
 ### The five planted bugs
 
@@ -168,9 +169,9 @@ All 17 of `planted.py` were caught on 21cd377d, within three moves, and their co
 | Under a filter, a shrink and a growth after a copy ahead bring old data back. | [SK3](bug-shrink-under-a-filter.md) |
 | Subclusters under a filter abort QEMU 7.2 in a plain move. | [SK4](bug-subclusters-under-a-filter.md) |
 | A repeated `--prepare` gives an old refusal. | [SK6](bug-prepare-repeats-a-refusal.md) |
-| A copy ahead is refused since "the domain `decant-definition-probe` uses it". As read, a dry run beside it has defined the probe with the guest's disks, and `users` does not pass over that. | SK7 |
+| A copy ahead is refused since "the domain `decant-definition-probe` uses it". As read, a dry run beside it has defined the probe with the guest's disks, and `users` does not pass over that. | SK7, fixed |
 | A copy ahead is refused as having no disk, if a snapshot or commit comes as a pass begins. As read, the sender lists the disks twice, and finds no match. | SK8 |
-| Another writer of a volume during a move is not seen, and its write is lost. A fanotify group gets no event for a device unless it has `FAN_REPORT_FID`. | SK9 |
+| Another writer of a volume during a move is not seen, and its write is lost. A fanotify group gets no event for a device unless it has `FAN_REPORT_FID`. | [SK9](bug-write-to-a-volume-is-undone.md) |
 | A base shows through a flattened disk that has shrunk and grown again. | [SK10](bug-base-shows-through-a-regrown-disk.md) |
 
 **One change of the judge.** After a source's power cut, 21 blocks of a disk with subclusters were wrong. The first had been under an unflushed write, and read as zeros.
@@ -178,3 +179,34 @@ For a write that begins in a new subcluster, QEMU 7.2 first zeroes the whole ran
 
 **The soak's own mistakes:** a guest outpaced an unseeded mirror on QEMU 7.2 at 200 Mbit/s; a shared loop device outlived a power cut; a base was not mended if only the definition listed it;
 a snapshot over a volume was taken in a copy ahead, and such a guest rightly cannot move; a stall lasted for longer than a pause may; and a host was asked before ARP had found it again.
+
+### The runs
+
+All had the tests' profile and fresh seeds, at a load of 40 to 95.
+
+| build | seeds | moves | wrong | causes |
+| --- | --- | --- | --- | --- |
+| 6d25fe95 | 5, not fresh | 124 | 8 | SK1 to SK4; another writer in a move, since fixed; three of the soak's |
+| 21cd377d | 13 | 473 | 6 | SK2, SK5, SK6, LB1; the subclusters; one of the soak's |
+| 6db4a623 | 8 | 484 | 9 | SK2, SK7, SK8 twice, SK9, LS1; three stalls of the soak's. One seed ended early, for ARP. |
+| f9563865 | 18 | @MOVES@ | 12 | Below |
+| ca464a08 | 1, on QEMU 7.2 | 24 | 0 | |
+
+**The thousand on f9563865 did not pass:** @PASSED@ of 18 seeds did, six each on QEMU 7.2, 10.0 and 11.1. @ENDINGS@
+About 160 moves had a LUKS disk, 210 a power cut, 80 a full disk, 620 a destination with XFS, and 330 a restart after them. The guests made over 4 million requests. `qemu-img check` found no corruption, and no write of a guest's own was lost.
+
+| seed, move | what was wrong | cause |
+| --- | --- | --- |
+| 64651, 1.2; 517875 | Another writer's 32 blocks on a volume were lost. | SK9, since fixed |
+| 832573, 4.5 | QEMU 7.2 aborted. | SK4, since refused |
+| 832573, 5.4 | A base showed through. | SK10, open |
+| 64651, 2.1 | A raw disk under a filter had been grown, and arrived with its old size. Its running guest had not seen the growth. | SK2, open |
+| 112270, 9.0 | A copy ahead of such a disk waited for good. | SK2, open |
+| 160634, 2.0; 893778, 5.4 | A move was refused after a block copy under a filter. | SK5, open |
+| 893778, 7.4; 806731, 4.1 | A copy ahead of a disk with subclusters and a filter, on QEMU 7.2, was still at work after 120 s. | Probably the soak's gaps of 0.5 s, which a copy ahead no longer gets. Not traced. |
+| 64651, 4.4; 705252, 4.1 | A copy ahead was refused, to a host that had kept a lost guest's definition. | The soak's: docs/seeds.md says so. |
+
+After their fixes, the moves that had shown SK1 passed 21 of 21 times on the three QEMUs, and those of SK3 and SK9 passed 2 of 2 and 4 of 4.
+
+**A cost.** With slow storage on QEMU 7.2, 6 of 20 moves of a busy qcow2 disk failed on f9563865, since the guest outpaced its copy. The others took 7 to 21 s, and no block was wrong.
+On 9ddefed3 none of 14 failed so, and those that were right took 3 to 7 s. The two were not run side by side. SD10's fix, which makes zeros wait for their cluster, is the likely cause. The soak allows that ending there, and only with slow storage.
