@@ -189,10 +189,11 @@ All had the tests' profile and fresh seeds, at a load of 40 to 95.
 | 6d25fe95 | 5, not fresh | 124 | 8 | SK1 to SK4; another writer in a move, since fixed; three of the soak's |
 | 21cd377d | 13 | 473 | 6 | SK2, SK5, SK6, LB1; the subclusters; one of the soak's |
 | 6db4a623 | 8 | 484 | 9 | SK2, SK7, SK8 twice, SK9, LS1; three stalls of the soak's. One seed ended early, for ARP. |
-| f9563865 | 18 | @MOVES@ | 12 | Below |
+| f9563865 | 18 | 1,046 | 12 | Below |
 | ca464a08 | 1, on QEMU 7.2 | 24 | 0 | |
 
-**The thousand on f9563865 did not pass:** @PASSED@ of 18 seeds did, six each on QEMU 7.2, 10.0 and 11.1. @ENDINGS@
+**The thousand on f9563865 did not pass:** of 18 seeds, six each on QEMU 7.2, 10.0 and 11.1, nine passed and eight did not. One was stopped for lack of time, in a copy ahead with long gaps.
+784 moved, 196 stayed, and in 54 a fault ended the guest. The seeds were 130829, 160634, 604702, 806731, 832573, 893778; 112270, 361238, 64651, 705252, 797520, 908599; 212803, 254054, 390822, 517875, 634583 and 743726.
 About 160 moves had a LUKS disk, 210 a power cut, 80 a full disk, 620 a destination with XFS, and 330 a restart after them. The guests made over 4 million requests. `qemu-img check` found no corruption, and no write of a guest's own was lost.
 
 | seed, move | what was wrong | cause |
