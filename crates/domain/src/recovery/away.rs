@@ -153,6 +153,11 @@ pub(super) fn has_returned(uuid: Uuid) -> bool {
     return_of(uuid).exists()
 }
 
+/// Whether the hook has seen a migration start the QEMU that the domain has now.
+pub(super) fn was_brought(uuid: Uuid) -> bool {
+    Path::new(&format!("/run/libvirt/decant-brought-{uuid}")).exists()
+}
+
 pub(super) fn is_reclaimed(uuid: Uuid) -> bool {
     word_of(uuid).exists()
 }

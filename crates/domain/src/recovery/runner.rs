@@ -123,7 +123,10 @@ impl Runner<'_> {
             let is_suspended = |status: Status| {
                 status.paused_for == Some(PauseReason::User) && status.job.is_none()
             };
-            seen.has_returned |= seen.has_later_qemu && read_status(domain).is_ok_and(is_suspended);
+            // One that was started paused is no return, and has never run.
+            seen.has_returned |= seen.has_later_qemu
+                && away::was_brought(domain.uuid)
+                && read_status(domain).is_ok_and(is_suspended);
             seen.has_just_completed = leaving.completed_in == Some(ledger::boot()?);
         }
         Ok(seen)
