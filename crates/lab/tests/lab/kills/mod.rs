@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use decant_api::{MigrationEngine, Postcopy, VmOutcome, VmState};
+use decant_hold::Point;
 use decant_lab::libvirt::Rig;
 use decant_lab::libvirt::strikes::Side::{self, Destination, Source};
 use decant_lab::testbed::{Injected, Libvirtd, Options};
@@ -39,6 +40,8 @@ const PREPARE: Call = Remote(303);
 const PERFORM: Call = Remote(305);
 const FINISH: Call = Remote(306);
 const CONFIRM: Call = Remote(307);
+/// A destination's first call after its definition and autostart are on the disk. It runs beside the source's Confirm.
+const ANNOUNCE: Call = Qmp("announce-self");
 
 /// How far a move has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,8 +70,7 @@ fn steps(carrier: MigrationEngine) -> [Step; 10] {
         (Destination, Before(FINISH), Committed),
         (Destination, After(FINISH), Committed),
         (Destination, After(RESUME), Resumed),
-        // The first call after the definition and its autostart are on the disk.
-        (Destination, After(Qmp("announce-self")), Resumed),
+        (Destination, After(ANNOUNCE), Resumed),
         (Source, Before(CONFIRM), Resumed),
     ]
 }
@@ -295,13 +297,20 @@ impl Table {
         let (from, to) = (guest.home, if guest.home == "a" { "b" } else { "a" });
         let host = |side| if side == Source { from } else { to };
         let held = self.relays[usize::from(host(side) == "b")].hold_for(moment, &guest.name);
-        let name = guest.name.clone();
+        let (name, holds) = (guest.name.clone(), rig.testbed.holds()?);
+        let precedes_confirm = matches!(moment, After(ANNOUNCE));
+        if precedes_confirm {
+            holds.hold(&name, Point::BeforeConfirm)?;
+        }
         std::thread::scope(|scope| {
             // The order is answered only after the first steps, or not at all.
             scope.spawn(|| self.order(&name, to));
             let release = self.await_held(&held, &name)?;
             let killed = self.kill(&name, host)?;
             *kills += u32::from(killed.acted);
+            if precedes_confirm {
+                holds.release(&name, Point::BeforeConfirm)?;
+            }
             release.send(*victim != Victim::Agent(side))?;
             if victim.is_dispensable(stage) {
                 guest.await_tick(rig)?;
