@@ -10,3 +10,5 @@
 What is left of that fix's cost: a `touch` of a base of over 128 MiB during a move fails that move, and the guest stays. Nova touches a base as it prepares another server on it. Reading the base again before the pause would end most of that, and was not tried.
 
 **Test.** `disks/neighbours-on-one-base.sh`.
+
+**Still open,** from a second reading, and not run. A write by a mapping or AIO whose writer puts the time back is now missed again, and `Hashed::confirm` may then remember the old hash. Any open for writing should make `confirm` read the file again, while `check` stays as it is.

@@ -9,3 +9,5 @@
 **Fix.** The search descends, within the mount.
 
 **Test.** `backends/share-of-directories.sh`.
+
+**Still open,** from a second reading, and not run. The search tells mounts apart by their device, so a file in a bind mount of the same device can stand for the mount above it.

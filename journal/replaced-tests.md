@@ -149,3 +149,10 @@ Someone who wrote none of these changes checked them.
 | The choice of codec lost its rule of CPU costs, and one modelled case may now cost 1.02 of raw, not 0.85 | Weaker, by its author's account, but a policy of speed and no promise. |
 
 Three new or changed tests of whole hosts were run eight times at a load of over 100, to look for races. All passed.
+
+## The table of kills, once autostart came before the resume
+
+The step after `SET_AUTOSTART` no longer marked a settled arrival, so it became the step after the destination's announcement, with the source's Confirm held. A second reader found the table weaker by two moments, and neither has been put back yet:
+
+- Inside `settle`, before `Settled` is recorded. It makes no call of libvirt's there that a relay could hold, so it needs a hold.
+- The new calls that lend a domain its autostart. `(Destination, After(SET_AUTOSTART), Committed)` would strike them.
