@@ -169,6 +169,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The checks from outside at 97772a54, and after its fixes](record-at-97772a54.md).
 - [The checks from outside up to 66ae006c](record-at-66ae006c.md).
 - [The checks from outside at 74fdd66f](record-at-74fdd66f.md), and a second reading of the tests that had changed.
+- [Two soaks at 075b75e9](soaks-at-075b75e9.md), and their untraced failures: SK12, TC8 and TC9.
 
 ## Bugs
 
