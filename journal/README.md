@@ -763,3 +763,4 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A mount that only the destination has within a virtiofs share is not seen](bug-mount-on-the-destination.md).
 - [A read-only virtiofs share with only directories at its top was refused](bug-share-of-directories.md).
 - [A dry run's probe barred a copy ahead](bug-probe-counts-as-a-user.md).
+- [A domain that only a newer release's engine carries never goes to a host of an older one](bug-refusal-of-an-older-engine.md).
