@@ -62,7 +62,7 @@ bench: build test-packages
 bench-drain: build installed-packages trixie
 	$(SUDO) target/release/decant-lab bench drain $(BENCH)
 
-# A domain with a local disk, drained by decant and by virsh. Needs 48 GiB. For options, such as BENCH='--only random', see docs/bench.md.
+# A domain with a local disk, drained by decant and by virsh. Needs 48 GiB in /var/tmp. For options, such as BENCH='--only random', see docs/bench.md.
 bench-disks: build installed-packages trixie
 	$(SUDO) target/release/decant-lab bench disks $(BENCH)
 

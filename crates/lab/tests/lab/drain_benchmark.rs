@@ -34,7 +34,8 @@ fn decant_and_virsh_each_drain_the_domains_with_every_page_right() {
 
 #[test]
 fn decant_and_virsh_each_copy_a_disk_that_equals_the_replay_of_its_writes() {
-    let mut bench = lab(&["bench", "disks", "--json", "--only=random", "--repeats=1", "--cores=0"]);
+    let mut bench =
+        lab(&["bench", "disks", "--json", "--only=random,comparison", "--repeats=1", "--cores=0"]);
     let output = bench.args(["--size-gib=0.125", "--writes=200"]).output().unwrap();
     if !Path::new("/dev/kvm").exists() {
         return assert!(text(&output).contains("no KVM"), "{}", text(&output));
@@ -42,8 +43,9 @@ fn decant_and_virsh_each_copy_a_disk_that_equals_the_replay_of_its_writes() {
     assert!(output.status.success(), "{}", text(&output));
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["ok"], true, "{report}");
-    for mover in ["decant", "virsh"].map(|mover| &report["cases"]["random"][mover]) {
-        for key in ["drain_s", "wire_ratio", "wire_gb", "pause_ms", "cpu_s_per_gib"] {
+    let rows = [("random", "decant"), ("random", "virsh"), ("comparison", "decant")];
+    for mover in rows.map(|(case, mover)| &report["cases"][case][mover]) {
+        for key in ["drain_s", "storage_s", "wire_ratio", "wire_gb", "pause_ms", "cpu_s_per_gib"] {
             assert!(mover[key].as_f64().unwrap() > 0.0, "{key} of {mover}");
         }
         let run = &mover["runs"][0];

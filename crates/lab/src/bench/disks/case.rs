@@ -1,10 +1,12 @@
 //! The cases, and the hosts on which they run.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::bare::is_tmpfs;
 use crate::libvirt::HOSTS;
 use crate::workload::{Fleet, Host, Invalid};
 
@@ -32,6 +34,8 @@ pub enum Case {
     Back,
     /// A drain after `decant host drain --prepare`, under 500 writes a second
     Prepared,
+    /// The comparison that ends that copy ahead, and no drain. Only decant has one
+    Comparison,
 }
 
 /// What a disk holds.
@@ -52,7 +56,7 @@ pub enum Format {
 /// What the user may change in every case.
 #[derive(Clone, Debug, Serialize, Deserialize, clap::Args)]
 pub struct Scene {
-    /// The disk's size. Under 4, the overlay and its base shrink too. A run needs three times as much memory
+    /// The disk's size. Under 4, the overlay and its base shrink too. A run needs three times as much space
     #[arg(long, value_name = "N", default_value_t = 16.0)]
     size_gib: f64,
     /// The links' rate, in place of each case's
@@ -73,9 +77,12 @@ pub struct Scene {
     /// Each host's cores for all but the vCPU; 0 for no limit
     #[arg(long, default_value_t = 8)]
     cores: u16,
-    /// Keep both hosts' disks in this directory, and not in memory
-    #[arg(long)]
-    pub directory: Option<PathBuf>,
+    /// Keep both hosts' disks in this directory. Give it twice for the first host's and the second's
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
+    directory: Vec<PathBuf>,
+    /// Keep the disks in memory, which stands for storage that outruns the link
+    #[arg(long, conflicts_with = "directory")]
+    tmpfs: bool,
     /// The suite of Debian whose QEMU and libvirt the hosts run
     #[arg(long, value_name = "SUITE")]
     pub debian: Option<String>,
@@ -99,14 +106,21 @@ impl Scene {
             "--size-gib must be from 0.125 to 1024".into()
         } else if self.link_gbit.is_some_and(|gbit| !(0.01..=1000.0).contains(&gbit)) {
             "--link-gbit must be from 0.01 to 1000".into()
-        } else if self.directory.as_ref().is_some_and(|path| !path.is_dir()) {
-            "--directory must name a directory".into()
+        } else if self.directory.len() > 2 {
+            "--directory may be given only twice".into()
+        } else if let Some(path) = self.directories().iter().find(|path| !is_on_disk(path)) {
+            format!("`{}` is no directory on a disk: give --directory, or --tmpfs", path.display())
         } else if 2 * usize::from(cores) >= machine {
             format!("twice {cores} cores would leave the guest none of {machine}: lower --cores")
         } else {
             return Ok(());
         };
         Err(Invalid::new(problem).into())
+    }
+
+    /// Where the hosts' disks are, unless they are in memory. One serves both hosts.
+    pub fn directories(&self) -> &[PathBuf] {
+        if self.tmpfs { &[] } else { &self.directory }
     }
 
     pub fn size_mib(&self) -> u64 {
@@ -123,7 +137,7 @@ impl Scene {
         let (link_gbit, rtt_ms, writes) = match case {
             Case::Random => (25.0, 0, 0),
             Case::Writer => (10.0, 4, 5000),
-            Case::Retry | Case::Back | Case::Prepared => (10.0, 0, 500),
+            Case::Retry | Case::Back | Case::Prepared | Case::Comparison => (10.0, 0, 500),
             _ => (10.0, 0, 0),
         };
         Plan {
@@ -147,4 +161,8 @@ impl Scene {
         let hosts = vec![host(HOSTS[0]), host(HOSTS[1])];
         Ok(Fleet { hosts, ..Fleet::parse(defaults, Path::new(""))? })
     }
+}
+
+fn is_on_disk(directory: &Path) -> bool {
+    directory.is_dir() && File::open(directory).is_ok_and(|it| is_tmpfs(&it).is_ok_and(|is| !is))
 }

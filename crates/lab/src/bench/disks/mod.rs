@@ -2,6 +2,7 @@
 //!
 //! `docs/bench.md` has the method.
 
+pub(super) mod bare;
 mod case;
 mod image;
 mod mover;
@@ -52,7 +53,7 @@ pub fn bench(settings: &Settings, options: &Options) -> Result<Report> {
     let Settings { only, mover: movers, repeats, scene, timeline } = settings;
     let cases = if only.is_empty() { Case::value_variants() } else { only };
     scene.check()?;
-    check_memory(scene)?;
+    check_room(scene)?;
     if cases.iter().any(|case| scene.plan(*case).contents == Contents::Real) {
         corpus::disk()?;
     }
@@ -60,7 +61,7 @@ pub fn bench(settings: &Settings, options: &Options) -> Result<Report> {
     for repeat in 1..=*repeats {
         for &case in cases {
             let seed = rand::random();
-            for &mover in movers {
+            for &mover in movers.iter().filter(|&&mover| mover.has(case)) {
                 progress(format_args!("{repeat}/{repeats}  {}, by {}", name(&case), name(&mover)));
                 let trial = Trial { scene: scene.clone(), case, mover, seed };
                 let run = sandboxed::run::<Run>("disks-run", &trial, options);
@@ -77,11 +78,19 @@ pub fn bench(settings: &Settings, options: &Options) -> Result<Report> {
 }
 
 /// A run holds up to three copies of the disk.
-fn check_memory(scene: &Scene) -> Result<()> {
-    let available = kib(&fs::read_to_string("/proc/meminfo")?, "MemAvailable");
-    let (available, needed) = (available.context("no MemAvailable")? >> 10, 3 * scene.size_mib());
-    if scene.directory.is_none() && needed > available {
-        let problem = format!("a run needs {needed} MiB of memory, and {available} are free");
+fn check_room(scene: &Scene) -> Result<()> {
+    let mut rooms = Vec::new();
+    for directory in scene.directories() {
+        let space = rustix::fs::statvfs(directory)?;
+        rooms.push((format!("in `{}`", directory.display()), space.f_bavail * space.f_frsize));
+    }
+    if rooms.is_empty() {
+        let available = kib(&fs::read_to_string("/proc/meminfo")?, "MemAvailable");
+        rooms.push(("of memory".into(), available.context("no MemAvailable")? << 10));
+    }
+    let needed = 3 * scene.size_mib();
+    if let Some((place, bytes)) = rooms.iter().find(|(_, bytes)| bytes >> 20 < needed) {
+        let problem = format!("a run needs {needed} MiB {place}, and {} are free", bytes >> 20);
         return Err(Invalid::new(format!("{problem}: lower --size-gib")).into());
     }
     Ok(())

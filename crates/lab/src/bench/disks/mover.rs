@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use decant_api::controller::{Drain, MigrateVm};
 use serde::{Deserialize, Serialize};
 
-use super::case::{Contents, Plan};
+use super::case::{Case, Contents, Plan};
 use crate::clock::{self, Seconds};
 use crate::libvirt::Rig;
 use crate::progress::progress;
@@ -27,6 +27,12 @@ pub enum Mover {
     Virsh,
     /// `virsh migrate` through `decant proxy`, with Nova's options
     Proxy,
+}
+
+impl Mover {
+    pub fn has(self, case: Case) -> bool {
+        self == Self::Decant || case != Case::Comparison
+    }
 }
 
 /// One move of one domain.
@@ -70,13 +76,7 @@ impl Journey<'_> {
     pub fn cancel_after(self, bytes: u64) -> Result<()> {
         let (rig, domain) = (self.rig, self.domain);
         let enough = self.sent_bytes(self.from)? + bytes;
-        let wait = |has_ended: &dyn Fn() -> Result<bool>| {
-            while self.sent_bytes(self.from)? < enough {
-                ensure!(!has_ended()?, "the first attempt ended before it was cancelled");
-                clock::sleep(0.005);
-            }
-            Ok(())
-        };
+        let wait = |has_ended: &dyn Fn() -> Result<bool>| self.await_sent(enough, has_ended);
         if self.mover == Mover::Decant {
             let testbed = &rig.testbed;
             let order = MigrateVm { destination: Some(self.to.into()), parameters: None };
@@ -106,8 +106,18 @@ impl Journey<'_> {
         }
         let mut cli = self.rig.testbed.cli()?;
         cli.args(["host", "drain", self.from, "--prepare"]).stdout(std::io::stderr());
+        cli.arg(format!("--bandwidth={}mbit", (self.plan.link_gbit * 1e3).round()));
         let status = cli.status()?;
         ensure!(status.success(), "`decant host drain --prepare` ended with {status}");
+        Ok(())
+    }
+
+    /// Waits until the source's count of [sent bytes](Self::sent_bytes) is `enough`.
+    pub fn await_sent(self, enough: u64, has_ended: &dyn Fn() -> Result<bool>) -> Result<()> {
+        while self.sent_bytes(self.from)? < enough {
+            ensure!(!has_ended()?, "the copy ended before it had sent the disk");
+            clock::sleep(0.005);
+        }
         Ok(())
     }
 

@@ -50,6 +50,9 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Figures {
     pub drain_s: Seconds,
+    /// The storage's own time: for a bare copy of the image, or for a comparison to read both.
+    pub storage_s: Seconds,
+    pub storage_ratio: f64,
     pub wire_ratio: f64,
     pub wire_gb: f64,
     /// The disk's own blocks that are not zero.
@@ -91,6 +94,8 @@ impl Runs {
         };
         Some(Figures {
             drain_s: of(|run| Some(run.drain_s))?,
+            storage_s: of(|run| Some(run.storage_s))?,
+            storage_ratio: of(|run| Some(run.storage_ratio))?,
             wire_ratio: of(|run| Some(run.wire_ratio))?,
             wire_gb: of(|run| Some(run.wire_gb))?,
             data_gb: of(|run| Some(run.data_gb))?,
@@ -104,7 +109,7 @@ impl Runs {
         })
     }
 
-    fn cells(&self) -> [String; 8] {
+    fn cells(&self) -> [String; 10] {
         let show = |figure: fn(&Figures) -> Option<f64>, digits: usize| {
             let [median, worst] = [self.medians, self.worst].map(|of| figure(&of?));
             match median.zip(worst) {
@@ -116,6 +121,8 @@ impl Runs {
         let wrong_blocks: u64 = self.runs.iter().map(|run| run.wrong_blocks).sum();
         [
             show(|run| Some(run.drain_s), 2),
+            show(|run| Some(run.storage_s), 2),
+            show(|run| Some(run.storage_ratio), 3),
             show(|run| Some(run.wire_ratio), 3),
             show(|run| Some(run.wire_gb), 2),
             show(|run| Some(run.sent_share), 3),
@@ -146,8 +153,12 @@ impl Run {
 
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { figures: Figures { drain_s, wire_gb, .. }, attempts, wrong_blocks, .. } = self;
-        write!(f, "drained in {drain_s:.2} s and {wire_gb:.2} GB")?;
+        let Self { figures, attempts, wrong_blocks, .. } = self;
+        let Figures { drain_s, storage_s, wire_gb, .. } = figures;
+        write!(
+            f,
+            "took {drain_s:.2} s and {wire_gb:.2} GB, where the storage needs {storage_s:.2} s"
+        )?;
         if *attempts > 1 {
             write!(f, ", at attempt {attempts}")?;
         }
@@ -157,8 +168,8 @@ impl fmt::Display for Run {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let head = "case,mover,drain s,over wire limit,wire GB,of the data,pause ms,CPU-s a GiB,\
-                    writes kept,wrong blocks";
+        let head = "case,mover,time s,storage s,over that,over wire limit,wire GB,of the data,\
+                    pause ms,CPU-s a GiB,writes kept,wrong blocks";
         let rows = self.cases.iter().flat_map(|(case, movers)| {
             let row = |(mover, runs): (_, &Runs)| {
                 Vec::from_iter([name(case), name(mover)].into_iter().chain(runs.cells()))

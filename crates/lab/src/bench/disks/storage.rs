@@ -4,10 +4,11 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rustix::mount::{MountFlags, mount, mount_bind};
 use tempfile::TempDir;
 
+use super::bare;
 use crate::libvirt::{LOCAL_DIRECTORY, Rig};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
@@ -43,6 +44,18 @@ impl<'a> Storage<'a> {
     /// Runs a shell script there.
     pub fn script(&self, script: &str) -> Result<()> {
         self.rig.script(self.host, &format!("cd {LOCAL_DIRECTORY}; {script}")).map(drop)
+    }
+
+    /// Leaves none of its files in the page cache, so that no drain times their write-back.
+    pub fn settle(&self) -> Result<()> {
+        fs::read_dir(&self.path)?.try_for_each(|entry| bare::settle(&entry?.path()))
+    }
+
+    /// An image, under its own name or as a seed or an old disk.
+    pub fn find(&self, image: &str) -> Result<PathBuf> {
+        let entries = fs::read_dir(&self.path)?.collect::<Result<Vec<_>, _>>()?;
+        let found = entries.iter().find(|it| it.file_name().to_string_lossy().starts_with(image));
+        Ok(found.with_context(|| format!("host `{}` has no `{image}`", self.host))?.path())
     }
 
     /// Gives its next so many bytes the speed of real RAM, if it is in memory.

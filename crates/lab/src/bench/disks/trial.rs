@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::case::{Case, Scene};
 use super::image::Image;
 use super::mover::{Journey, Mover};
-use super::name;
 use super::report::{Figures, Run};
 use super::storage::Storage;
+use super::{bare, name};
 use crate::bench::drain::report::LINK_INTERVAL;
 use crate::bench::qemu_tls;
 use crate::bench::qemus::{Printed, Qemus};
@@ -45,6 +45,19 @@ struct Site<'a> {
     rig: &'a Rig,
     storage: Vec<Storage<'a>>,
     image: Image,
+    qemus: Arc<Qemus>,
+}
+
+/// What a drain or a comparison has taken.
+struct Measured {
+    time: Range<Seconds>,
+    /// The source's count of sent bytes, at the start and after each [`LINK_INTERVAL`].
+    sent: Vec<u64>,
+    /// What the destination has sent.
+    returned: u64,
+    cpu_s: Seconds,
+    /// `None` if the guest is idle.
+    lost_work_s: Option<Seconds>,
 }
 
 /// Call it once, in a sandbox.
@@ -58,7 +71,6 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
         _ => table.retain(|key, _| ["inject", "directories"].contains(&key)),
     };
     let rig = Arc::new(Rig::start_fleet(scene.fleet(plan, to)?, options, settings)?);
-    let qemus = Qemus::watch(rig.clone())?;
     let site = Site::new(trial, &rig)?;
     let journey = Journey { rig: &rig, mover: *mover, plan, domain: DOMAIN, from, to };
     if *case == Case::OverlayAgain {
@@ -75,18 +87,13 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
         Case::Prepared => site.on(to).warm(data).and_then(|()| journey.prepare())?,
         _ => {}
     }
+    let compared = (*case == Case::Comparison).then(|| site.compare(journey, data)).transpose()?;
 
     let listeners = side_by_side([from, to], |host| Printed::on(&rig, host))?;
-    let mailbox = site.domain(DOMAIN).mailbox(&rig, from)?;
     clock::sleep(REST);
     site.make_room(journey, data)?;
     let attempts_before = attempts(&rig).len();
-    let (cpu_before, returned_before) = (qemus.movers_cpu(), journey.sent_bytes(to)?);
-    let lag_before = lag(&mailbox, plan.writes)?;
-    let (time, sent) = watching(journey)?;
-    let mailbox = site.domain(DOMAIN).mailbox(&rig, to)?;
-    let lost_work_s = lag(&mailbox, plan.writes)?.zip(lag_before).map(|(now, then)| now - then);
-    let (cpu_s, returned) = (qemus.movers_cpu() - cpu_before, journey.sent_bytes(to)?);
+    let drain = site.measure(journey, to, || journey.make())?;
 
     let pause_s = pause(&rig, &listeners)?;
     let attempts = rig.retry("the agents to tell of the move", || {
@@ -98,7 +105,12 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
     let migration = attempts.last().and_then(|attempt| attempt.source.as_ref());
     let marks = attempts.iter().flat_map(|attempt| &attempt.marks);
 
-    let replayed_writes = mailbox.stop_writing()?;
+    let replayed_writes = site.domain(DOMAIN).mailbox(&rig, to)?.stop_writing()?;
+    let wrong_blocks = site.wrong_blocks(journey, replayed_writes)?;
+    let (Measured { time, sent, returned, cpu_s, lost_work_s }, storage_s) = match compared {
+        Some(comparison) => (comparison, site.time_bare_read(journey)?),
+        None => (drain, site.time_bare_copy(journey, data)?),
+    };
     let (drain_s, link_rate) = (time.end - time.start, plan.link_gbit * 125e6);
     let (wire, data) = ((sent[sent.len() - 1] - sent[0]) as f64, data as f64);
     let write_share = lost_work_s.map(|lost_s| (1.0 - lost_s / drain_s).clamp(0.0, 1.0));
@@ -106,11 +118,13 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
     Ok(Run {
         figures: Figures {
             drain_s,
+            storage_s,
+            storage_ratio: drain_s / storage_s,
             wire_ratio: drain_s * link_rate / data,
             wire_gb: wire / 1e9,
             data_gb: data / 1e9,
             sent_share: wire / data,
-            return_gb: (returned - returned_before) as f64 / 1e9,
+            return_gb: returned as f64 / 1e9,
             pause_ms: pause_s * 1e3,
             cpu_s_per_gib: cpu_s / data * f64::from(1 << 30),
             writes_per_s: write_share.map(|share| share * f64::from(plan.writes)),
@@ -121,21 +135,23 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
         attempts: attempts.len().max(1),
         by_decant: migration.is_some_and(|view| view.engine == MigrationEngine::Decant),
         replayed_writes,
-        wrong_blocks: site.wrong_blocks(journey, replayed_writes)?,
+        wrong_blocks,
     })
 }
 
 impl<'a> Site<'a> {
-    fn new(trial: &'a Trial, rig: &'a Rig) -> Result<Self> {
+    fn new(trial: &'a Trial, rig: &'a Arc<Rig>) -> Result<Self> {
         let Trial { scene, case, mover, seed } = trial;
-        let mount = |host: &&'static str| Storage::mount(rig, host, scene.directory.as_deref());
+        let (qemus, mut parents) = (Qemus::watch(rig.clone())?, scene.directories().iter().cycle());
+        let mount =
+            |host: &&'static str| Storage::mount(rig, host, parents.next().map(AsRef::as_ref));
         let storage = rig.hosts().iter().map(mount).collect::<Result<Vec<_>>>()?;
         let image = Image::new(scene.plan(*case), *seed, scene.size_mib())?;
         image.make_bases(&storage)?;
         // The first move would otherwise wait while its destination's libvirtd probes QEMU, once ever.
         side_by_side(rig.hosts(), |host| rig.virsh(host, "domcapabilities"))?;
         if *mover == Mover::Virsh { qemu_tls::install(rig) } else { rig.testbed.start_agents() }?;
-        Ok(Self { trial, rig, storage, image })
+        Ok(Self { trial, rig, storage, image, qemus })
     }
 
     fn on(&self, host: &str) -> &Storage<'a> {
@@ -155,6 +171,7 @@ impl<'a> Site<'a> {
     fn boot(&self, domain: &'a str) -> Result<u64> {
         let (Trial { scene, case, mover, .. }, storage) = (self.trial, &self.storage[0]);
         let data = self.image.make(storage, domain)?;
+        self.storage.iter().try_for_each(Storage::settle)?;
         let disk = format!(
             "<disk type='file'>
                <driver type='{}' {}/><source file='{LOCAL_DIRECTORY}/{}'/>
@@ -190,9 +207,54 @@ impl<'a> Site<'a> {
         journey.make().map(drop)
     }
 
+    /// Measures `work`, after which the guest is on `host`.
+    fn measure(
+        &self,
+        journey: Journey,
+        host: &str,
+        work: impl FnOnce() -> Result<Range<Seconds>> + Send,
+    ) -> Result<Measured> {
+        let lag_on = |host| lag(&self.domain(DOMAIN).mailbox(self.rig, host)?, journey.plan.writes);
+        let (cpu_before, returned_before) =
+            (self.qemus.movers_cpu(), journey.sent_bytes(journey.to)?);
+        let lag_before = lag_on(journey.from)?;
+        let (time, sent) = watching(journey, work)?;
+        let lost_work_s = lag_on(host)?.zip(lag_before).map(|(now, then)| now - then);
+        let cpu_s = self.qemus.movers_cpu() - cpu_before;
+        let returned = journey.sent_bytes(journey.to)? - returned_before;
+        Ok(Measured { time, sent, returned, cpu_s, lost_work_s })
+    }
+
+    /// Copies the disk ahead, and measures from when the link has carried its `data` until the seed is fresh.
+    fn compare(&self, journey: Journey, data: u64) -> Result<Measured> {
+        self.on(journey.to).warm(data)?;
+        let enough = journey.sent_bytes(journey.from)? + data;
+        thread::scope(|scope| {
+            let command = scope.spawn(|| journey.prepare().map(|()| clock::now()));
+            journey.await_sent(enough, &|| Ok(command.is_finished()))?;
+            let started = clock::now();
+            let until_fresh = move || Ok(started..command.join().expect("it does not panic")?);
+            self.measure(journey, journey.from, until_fresh)
+        })
+    }
+
+    /// It removes the guest's copy, to make room.
+    fn time_bare_copy(&self, journey: Journey, data: u64) -> Result<Seconds> {
+        let (from, to) = (self.on(journey.from), self.on(journey.to));
+        to.script("rm -f ./*; sync -f .")?;
+        to.warm(data)?;
+        bare::copy(&from.find(&self.image.file(DOMAIN))?, &to.path)
+    }
+
+    fn time_bare_read(&self, journey: Journey) -> Result<Seconds> {
+        let find = |host| {
+            self.on(host).settle().and_then(|()| self.on(host).find(&self.image.file(DOMAIN)))
+        };
+        bare::read(&[&find(journey.from)?, &find(journey.to)?])
+    }
+
     /// Ends the domain, and compares its disk with a replay of so many writes.
     fn wrong_blocks(&self, journey: Journey, writes: u64) -> Result<u64> {
-        self.on(journey.from).script("rm -f ./*")?;
         let replay = self.writes().replay(writes);
         self.rig.virsh(journey.to, &format!("destroy {DOMAIN}"))?;
         self.image.wrong_blocks(self.on(journey.to), DOMAIN, &replay)
@@ -209,11 +271,14 @@ fn lag(mailbox: &Mailbox, rate: u32) -> Result<Option<Seconds>> {
     Ok((rate > 0).then(|| clock::now() - written / f64::from(rate)))
 }
 
-/// Makes the move. Also returns the source's count of sent bytes, before it and in each [`LINK_INTERVAL`].
-fn watching(journey: Journey) -> Result<(Range<Seconds>, Vec<u64>)> {
+/// Does the `work`. Also returns the source's count of sent bytes, before it and in each [`LINK_INTERVAL`].
+fn watching(
+    journey: Journey,
+    work: impl FnOnce() -> Result<Range<Seconds>> + Send,
+) -> Result<(Range<Seconds>, Vec<u64>)> {
     let (started, mut sent) = (clock::now(), vec![journey.sent_bytes(journey.from)?]);
     thread::scope(|scope| {
-        let mover = scope.spawn(|| journey.make());
+        let mover = scope.spawn(work);
         loop {
             clock::sleep_until(started + LINK_INTERVAL * sent.len() as f64);
             let has_ended = mover.is_finished();
