@@ -33,6 +33,26 @@ fn decant_and_virsh_each_drain_the_domains_with_every_page_right() {
 }
 
 #[test]
+fn decant_and_virsh_each_drain_domains_with_local_disks_with_every_block_right() {
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&workload, two_hosts(1.0, "guest = { memory_mib = 512, group = [{ rate = 500 }] }"))
+        .unwrap();
+    let mut bench = lab(&["bench", "drain", "--json", "--repeats=1", "--cores=0", "--shrink=8"]);
+    bench.args(["--destinations=1", "--disks-gib=1", "--workload"]).arg(workload.path());
+    let output = bench.output().unwrap();
+    if !Path::new("/dev/kvm").exists() {
+        return assert!(text(&output).contains("no KVM"), "{}", text(&output));
+    }
+    assert!(output.status.success(), "{}", text(&output));
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["ok"] == true && report["moves_by_decant"] == 4, "{report}");
+    for run in [&report["decant"]["runs"][0], &report["virsh"]["runs"][0]] {
+        assert!(run["storage_s"].as_f64().unwrap() > 0.0 && run["wrong_pages"] == 0, "{run}");
+        assert!(run["wire_gb"].as_f64().unwrap() > 0.134, "{run}");
+    }
+}
+
+#[test]
 fn decant_and_virsh_each_copy_a_disk_that_equals_the_replay_of_its_writes() {
     let mut bench =
         lab(&["bench", "disks", "--json", "--only=random,comparison", "--repeats=1", "--cores=0"]);

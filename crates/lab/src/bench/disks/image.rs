@@ -12,7 +12,7 @@ use super::case::{Contents, Format, Plan};
 use super::name;
 use super::storage::Storage;
 use crate::libvirt::LOCAL_DIRECTORY;
-use crate::qemu::metal::writer::Replay;
+use crate::qemu::metal::writer::{ADDRESS, Replay};
 use crate::sandbox::DIRECTORY;
 use crate::testbed::tool;
 use crate::threads::side_by_side;
@@ -35,7 +35,8 @@ const SPARSENESS: u64 = 200;
 
 /// What the guest finds on its disk as it boots.
 pub struct Image {
-    plan: Plan,
+    contents: Contents,
+    format: Format,
     seed: u64,
     size_mib: u64,
     /// The real disk, which is repeated to fill this one, and its size in MiB.
@@ -50,7 +51,24 @@ impl Image {
             Contents::Preallocated => size_mib.min(SPARSE_DATA_MIB) * SPARSENESS,
         };
         let real = (plan.contents == Contents::Real).then(unpack_real).transpose()?;
-        Ok(Self { plan, seed, size_mib, real })
+        Ok(Self { contents: plan.contents, format: plan.format, seed, size_mib, real })
+    }
+
+    /// A raw image of random data.
+    pub fn random(seed: u64, size_mib: u64) -> Self {
+        Self { contents: Contents::Random, format: Format::Raw, seed, size_mib, real: None }
+    }
+
+    /// A domain's `<disk>`, whose `<driver>` has these attributes.
+    pub fn xml(&self, domain: &str, driver: &str) -> String {
+        format!(
+            "<disk type='file'>
+               <driver type='{}' {driver}/><source file='{LOCAL_DIRECTORY}/{}'/>
+               <target dev='vda' bus='virtio'/>{ADDRESS}
+             </disk>",
+            name(&self.format),
+            self.file(domain)
+        )
     }
 
     pub fn bytes(&self) -> u64 {
@@ -59,7 +77,7 @@ impl Image {
 
     /// The name of a domain's image, in each host's storage.
     pub fn file(&self, domain: &str) -> String {
-        format!("{domain}.{}", name(&self.plan.format))
+        format!("{domain}.{}", name(&self.format))
     }
 
     /// Gives every host a copy of the base, if there is one.
@@ -68,14 +86,13 @@ impl Image {
             self.write_raw(storage, "base", |number, mib| Ok(self.noise(1, number, mib)))?;
             storage.script(&format!("qemu-img convert -O qcow2 base {BASE}; rm base"))
         };
-        side_by_side(hosts.iter().filter(|_| self.plan.contents == Contents::Overlay), make)
-            .map(drop)
+        side_by_side(hosts.iter().filter(|_| self.contents == Contents::Overlay), make).map(drop)
     }
 
     /// Makes a domain's image, and returns the bytes of its own blocks that are not zero.
     pub fn make(&self, storage: &Storage, domain: &str) -> Result<u64> {
         let file = self.file(domain);
-        if self.plan.contents == Contents::Overlay {
+        if self.contents == Contents::Overlay {
             let part_mib = self.size_mib / OVERLAY_PARTS;
             let data = self.write_raw(storage, "raw", |number, mib| {
                 Ok(number < part_mib && self.read(part_mib + number, mib)?)
@@ -85,14 +102,14 @@ impl Image {
             return storage.script(&format!("qemu-io -c '{write}' {file}; rm raw")).map(|()| data);
         }
         // Cold memory takes a single writer a minute.
-        if self.plan.contents != Contents::Preallocated {
+        if self.contents != Contents::Preallocated {
             storage.warm(self.bytes())?;
         }
         let data = self.write_raw(storage, "raw", |number, mib| self.read(number, mib))?;
-        if self.plan.format == Format::Qcow2 {
+        if self.format == Format::Qcow2 {
             storage.warm(data)?;
         }
-        storage.script(&match (self.plan.format, self.plan.contents) {
+        storage.script(&match (self.format, self.contents) {
             (Format::Raw, _) => format!("mv raw {file}"),
             (_, Contents::Preallocated) => {
                 format!("qemu-img convert -O qcow2 -o preallocation=metadata raw {file}; rm raw")
@@ -104,8 +121,8 @@ impl Image {
 
     /// Makes the place that libvirt's callers give a copy.
     pub fn make_blank(&self, storage: &Storage, domain: &str) -> Result<()> {
-        let (file, format) = (self.file(domain), name(&self.plan.format));
-        let backing = match self.plan.contents {
+        let (file, format) = (self.file(domain), name(&self.format));
+        let backing = match self.contents {
             Contents::Overlay => format!("-F qcow2 -b {LOCAL_DIRECTORY}/{BASE}"),
             _ => String::new(),
         };
@@ -116,7 +133,7 @@ impl Image {
     /// Counts the blocks of a stopped domain's image that differ from this one after these writes.
     pub fn wrong_blocks(&self, storage: &Storage, domain: &str, writes: &Replay) -> Result<u64> {
         let mut file = self.file(domain);
-        if self.plan.format == Format::Qcow2 {
+        if self.format == Format::Qcow2 {
             let convert = format!("qemu-img convert -f qcow2 -O raw {file} copy");
             storage.script(&format!("qemu-img check -q {file}; {convert}"))?;
             file = "copy".into();
@@ -140,7 +157,7 @@ impl Image {
             file.read_exact_at(mib, number % real_mib * MIB)?;
             return Ok(mib.iter().any(|&byte| byte != 0));
         }
-        Ok(match self.plan.contents {
+        Ok(match self.contents {
             Contents::Overlay if number / (self.size_mib / OVERLAY_PARTS) != 1 => {
                 self.noise(1, number, mib)
             }

@@ -17,6 +17,7 @@ use clap::ValueEnum;
 
 pub use report::{Report, Run};
 pub use trial::{Trial, run_one};
+pub(super) use {image::Image, mover::virsh_pacing, storage::Storage};
 
 use super::sandboxed;
 use crate::corpus;

@@ -137,10 +137,7 @@ impl Journey<'_> {
             if plan.contents == Contents::Preallocated {
                 options += " --migrate-disks-detect-zeroes vda";
             }
-            // Without it, the mirror never catches up with such a guest.
-            if plan.writes > 1000 {
-                options += " --copy-storage-synchronous-writes";
-            }
+            options += virsh_pacing(plan.writes);
         }
         let manner = "--live --p2p --persistent --undefinesource";
         self.virsh(&format!("migrate {manner} {options} {domain} qemu+tcp://{to}/system"))
@@ -154,4 +151,9 @@ impl Journey<'_> {
         let connect = format!("--connect qemu+unix:///system?socket={socket}");
         self.rig.virsh(self.from, &format!("{connect} {arguments}")).map(drop)
     }
+}
+
+/// The option without which virsh's mirror never catches up with so many writes a second, if it needs one.
+pub fn virsh_pacing(writes: u32) -> &'static str {
+    if writes > 1000 { " --copy-storage-synchronous-writes" } else { "" }
 }

@@ -8,18 +8,18 @@ use anyhow::{Context, Result, ensure};
 use decant_api::MigrationEngine;
 use serde::{Deserialize, Serialize};
 
+use super::bare;
 use super::case::{Case, Scene};
 use super::image::Image;
 use super::mover::{Journey, Mover};
 use super::report::{Figures, Run};
 use super::storage::Storage;
-use super::{bare, name};
 use crate::bench::drain::report::LINK_INTERVAL;
 use crate::bench::qemu_tls;
 use crate::bench::qemus::{Printed, Qemus};
 use crate::clock::{self, Seconds};
 use crate::history::Attempt;
-use crate::libvirt::{HOSTS, LOCAL_DIRECTORY, MetalDomain, Rig};
+use crate::libvirt::{HOSTS, MetalDomain, Rig};
 use crate::qemu::metal::Mailbox;
 use crate::qemu::metal::writer::{self, Writes};
 use crate::testbed::{Libvirtd, Options};
@@ -169,19 +169,10 @@ impl<'a> Site<'a> {
 
     /// Starts a domain on the first host. Returns the bytes of its disk's own data.
     fn boot(&self, domain: &'a str) -> Result<u64> {
-        let (Trial { scene, case, mover, .. }, storage) = (self.trial, &self.storage[0]);
+        let (Trial { scene, mover, .. }, storage) = (self.trial, &self.storage[0]);
         let data = self.image.make(storage, domain)?;
         self.storage.iter().try_for_each(Storage::settle)?;
-        let disk = format!(
-            "<disk type='file'>
-               <driver type='{}' {}/><source file='{LOCAL_DIRECTORY}/{}'/>
-               <target dev='vda' bus='virtio'/>{}
-             </disk>",
-            name(&scene.plan(*case).format),
-            scene.driver,
-            self.image.file(domain),
-            writer::ADDRESS
-        );
+        let disk = self.image.xml(domain, &scene.driver);
         let (host, memory_mib) = (storage.host, writer::MEMORY_MIB);
         let mailbox =
             self.domain(domain).start_with(self.rig, host, memory_mib, writer::IMAGE, &disk)?;

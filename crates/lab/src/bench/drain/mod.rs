@@ -2,6 +2,7 @@
 //!
 //! `docs/bench.md` has the method, and `journal/drain-against-virsh.md` the search for virsh's settings.
 
+mod disks;
 mod drawn;
 pub(super) mod report;
 mod scene;

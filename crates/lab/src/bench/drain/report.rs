@@ -45,8 +45,13 @@ pub struct Run {
     /// The same of the source's cores, and of the first destination's.
     pub(super) source_cores_use: Vec<f64>,
     pub(super) destination_cores_use: Vec<f64>,
+    /// The storage's traffic in the same intervals, as a share of that of a bare copy. Empty without disks.
+    pub(super) storage_use: Vec<f64>,
+    /// The storage's own time to copy the local disks.
+    pub(super) storage_s: Option<Seconds>,
     pub(super) agent_peak_mib: f64,
     pub(super) tenants_lost: Losses,
+    /// Wrong blocks of local disks count too.
     pub(super) wrong_pages: u64,
     pub(super) moves: Vec<Move>,
 }
@@ -145,6 +150,10 @@ impl Run {
         text += "\nPercent in each tenth of a second: of the link, the source's cores and a destination's:";
         text +=
             &percentages(&[&self.link_use, &self.source_cores_use, &self.destination_cores_use]);
+        if let Some(storage_s) = self.storage_s {
+            text += &format!("\nThe same of the storage, which needs {storage_s:.2} s by itself:");
+            text += &percentages(&[&self.storage_use]);
+        }
         let losses = |one: &&Move, other: &&Move| one.lost_work_s.total_cmp(&other.lost_work_s);
         if let Some(Move { vm, pace, .. }) = self.moves.iter().max_by(losses) {
             text += &format!("\nThe pace of {vm}, which lost most, until its pause:");

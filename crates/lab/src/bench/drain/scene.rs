@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::drawn;
+use super::{disks, drawn};
 use crate::draw;
 use crate::libvirt::HOSTS;
 use crate::qemu::metal::replay;
@@ -33,6 +33,13 @@ pub struct Scene {
     #[arg(long, value_name = "N", conflicts_with_all = ["contents", "workload"],
         value_parser = clap::value_parser!(u64).range(1..=16))]
     draw: Option<u64>,
+    /// Give the domains local disks with this much random data in all, and add three that write to theirs
+    #[arg(long, value_name = "N", conflicts_with = "huge_pages",
+        value_parser = clap::value_parser!(u64).range(1..=1024))]
+    disks_gib: Option<u64>,
+    /// Keep all hosts' disks in this directory
+    #[arg(long, value_name = "DIR", default_value = "/var/tmp", requires = "disks_gib")]
+    pub(super) directory: PathBuf,
     /// Divide each guest's RAM by this. Undivided, a run needs 60 GiB, or 75 with real memory
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=32))]
     scale: u64,
@@ -93,9 +100,13 @@ impl Scene {
             };
             vms = (0..count).map(vm).collect();
         }
+        if let (Some(_), Some(model)) = (self.disks_gib, vms.first()) {
+            vms.extend(disks::writers(model));
+        }
         for (vm, number) in vms.iter_mut().zip(0..) {
             vm.host = SOURCE.into();
-            let divisor = self.scale * u64::from(self.shrink);
+            let divisor =
+                if disks::is_writer(vm) { 1 } else { self.scale * u64::from(self.shrink) };
             vm.guest.memory_mib = (vm.guest.memory_mib / divisor).next_multiple_of(2);
             vm.guest.groups.iter_mut().for_each(|group| group.rate /= f64::from(self.shrink));
             vm.guest.seed = draw::hash([seed, number]) as i64;
@@ -108,6 +119,11 @@ impl Scene {
         let hosts = self.hosts(vms.iter().map(|vm| vm.guest.memory_mib).sum())?;
         let drain = vec![SOURCE.into()];
         Ok(Fleet { drain, hosts, vms, faults: Vec::new(), patch_s: 0.0, ..file })
+    }
+
+    /// The data of all local disks, if there are any.
+    pub fn disks_mib(&self) -> Option<u64> {
+        self.disks_gib.map(|gib| (gib << 10) / u64::from(self.shrink))
     }
 
     /// The rate that the links really have.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use decant_api::{MigrationEngine, Milestone};
 use serde::{Deserialize, Serialize};
 
+use super::disks::Disks;
 use super::report::{Figures, LINK_INTERVAL, Move, Run};
 use super::scene::{SOURCE, Scene};
 use super::virsh::Tuning;
@@ -18,7 +19,7 @@ use crate::corpus;
 use crate::libvirt::{MetalDomain, Rig};
 use crate::operator::Drainer;
 use crate::progress::progress;
-use crate::qemu::metal::{Mailbox, replay};
+use crate::qemu::metal::{Mailbox, replay, writer};
 use crate::run::Reserve;
 use crate::sandbox::DIRECTORY;
 use crate::testbed::{Options, Tenants};
@@ -49,6 +50,8 @@ struct Reading {
     sent: u64,
     /// For how long its cores have been idle on average, and those of the first destination.
     idle: [Seconds; 2],
+    /// The bytes that the local disks' storage has read and written.
+    stored: u64,
     /// Each guest's, until its QEMU there is gone.
     operations: Vec<Option<u64>>,
 }
@@ -63,16 +66,22 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
     let rig = Arc::new(Rig::start_fleet(trial.scene.fleet(trial.seed)?, options, engine_only)?);
     let (fleet, qemus) = (&rig.testbed.fleet, Qemus::watch(rig.clone())?);
     let listeners = side_by_side(rig.hosts(), |host| Printed::on(&rig, host))?;
-    let mailboxes = boot(&rig, trial)?;
+    let make_disks = |mib| Disks::make(&rig, &trial.scene.directory, mib);
+    let disks = trial.scene.disks_mib().map(make_disks).transpose()?;
+    let disks = disks.as_ref();
+    let mailboxes = boot(&rig, trial, disks)?;
     let reserve = Reserve::of(fleet.vms.iter().map(|vm| vm.guest.memory_mib << 20).sum(), 0)?;
     let tenants = Tenants::start(&rig.testbed)?;
     clock::sleep(fleet.warmup_s);
 
-    let nonzero_bytes = mailboxes.iter().map(Mailbox::nonzero_bytes).sum::<Result<u64>>()? as f64;
+    let ram_bytes = mailboxes.iter().map(Mailbox::nonzero_bytes).sum::<Result<u64>>()?;
+    let disk_bytes = disks.map_or(0, |disks| disks.data) as f64;
+    let nonzero_bytes = ram_bytes as f64 + disk_bytes;
     let lags = side_by_side(fleet.vms.iter().zip(&mailboxes), |(vm, mailbox)| lag(vm, mailbox))?;
     reserve.into_iter().for_each(|reserve| qemus.clone().feed(reserve));
     let (cpu_before, work_before) = (qemus.movers_cpu(), tenants.work());
-    let (account, readings) = watching(&rig, &mailboxes, || drain(&rig, trial.virsh))?;
+    let (account, readings) =
+        watching(&rig, &mailboxes, disks, || drain(&rig, trial.virsh, disks))?;
     let (cpu_s, tenants_lost) = (qemus.movers_cpu() - cpu_before, tenants.losses(&work_before));
     drop((tenants, mailboxes));
     let sent_bytes = Vec::from_iter(readings.windows(2).map(|pair| pair[1].sent - pair[0].sent));
@@ -85,6 +94,14 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
     for (place, (vm, record)) in fleet.vms.iter().zip(&mut moves).enumerate() {
         record.pace = pace(vm, place, &readings, account.time.start + record.paused_s);
     }
+
+    let mut wrong_pages = side_by_side(fleet.vms.iter().zip(&mailboxes), sweep)?.iter().sum();
+    if let Some(disks) = disks {
+        for (record, mailbox) in moves.iter().zip(&mailboxes) {
+            wrong_pages += disks.wrong_blocks(&record.vm, &record.destination, mailbox)?;
+        }
+    }
+    let storage_s = disks.map(Disks::time_bare_copies).transpose()?;
 
     let (drain_s, link_rate) =
         (account.time.end - account.time.start, trial.scene.link_gbit() * 125e6);
@@ -102,32 +119,42 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
         link_use: sent_bytes.iter().map(|&it| it as f64 / link_rate / LINK_INTERVAL).collect(),
         source_cores_use: cores_use(&readings, 0),
         destination_cores_use: cores_use(&readings, 1),
+        storage_use: storage_s
+            .map_or(Vec::new(), |it| storage_use(&readings, 2.0 * disk_bytes / it)),
+        storage_s,
         agent_peak_mib: rig.testbed.hosts.iter().map(|it| it.agent.peak_mib()).fold(0.0, f64::max),
         tenants_lost,
-        wrong_pages: side_by_side(fleet.vms.iter().zip(&mailboxes), sweep)?.iter().sum(),
+        wrong_pages,
         moves,
     })
 }
 
 /// Starts the domains with `virsh`, and only then the agents, if there are to be any.
-fn boot(rig: &Rig, trial: &Trial) -> Result<Vec<Mailbox>> {
+fn boot(rig: &Rig, trial: &Trial, disks: Option<&Disks>) -> Result<Vec<Mailbox>> {
     let virsh = trial.virsh;
-    let start = if trial.scene.huge_pages {
-        MetalDomain::start_on_huge_pages
-    } else {
-        MetalDomain::start_image
+    let start = |vm: &Vm, image| {
+        if trial.scene.huge_pages {
+            return domain(vm).start_on_huge_pages(rig, SOURCE, vm.guest.memory_mib, image);
+        }
+        let disk = disks.map_or(String::new(), |disks| disks.xml(&vm.name));
+        domain(vm).start_with(rig, SOURCE, vm.guest.memory_mib, image, &disk)
     };
     virsh.iter().try_for_each(|tuning| tuning.prepare_hosts(rig))?;
     // The first move would otherwise wait while its destination's libvirtd probes QEMU, once ever.
     side_by_side(rig.hosts(), |host| rig.virsh(host, "domcapabilities"))?;
     let vms = &rig.testbed.fleet.vms;
     let mailboxes = side_by_side(vms, |vm| {
-        let mailbox = start(domain(vm), rig, SOURCE, vm.guest.memory_mib, replay::IMAGE)?;
+        if let Some(writes) = disks.and_then(|disks| disks.writes(&vm.name)) {
+            let mailbox = start(vm, writer::IMAGE)?;
+            return mailbox.write_to_disk(writes).map(|()| mailbox);
+        }
+        let mailbox = start(vm, replay::IMAGE)?;
         let dump = corpus::open(DIRECTORY.as_ref(), &vm.guest.contents)?;
         mailbox.replay(&vm.guest, dump.as_ref()).map(|()| mailbox)
     })?;
     if let Some(tuning) = virsh {
         tuning.prepare_domains(rig)?;
+        disks.map(Disks::make_blanks).transpose()?;
     } else {
         rig.testbed.start_agents()?;
         side_by_side(vms, |vm| rig.settle(&vm.name)?.context("a domain has died"))?;
@@ -159,9 +186,9 @@ fn sweep((vm, mailbox): (&Vm, &Mailbox)) -> Result<u64> {
 }
 
 /// Returns once the source has no QEMU left. Under decant its power is cut when it is called drained.
-fn drain(rig: &Rig, virsh: Option<Tuning>) -> Result<Account> {
+fn drain(rig: &Rig, virsh: Option<Tuning>, disks: Option<&Disks>) -> Result<Account> {
     if let Some(tuning) = virsh {
-        let (started, commands) = (clock::now(), tuning.drain(rig)?);
+        let (started, commands) = (clock::now(), tuning.drain(rig, disks)?);
         return Ok(Account { time: started..clock::now(), commands });
     }
     let ending = Drainer::new(&rig.testbed)?.drive(|| Ok(false))?;
@@ -175,6 +202,7 @@ fn drain(rig: &Rig, virsh: Option<Tuning>) -> Result<Account> {
 fn watching<T: Send>(
     rig: &Rig,
     mailboxes: &[Mailbox],
+    disks: Option<&Disks>,
     work: impl FnOnce() -> Result<T> + Send,
 ) -> Result<(T, Vec<Reading>)> {
     let read = || {
@@ -182,7 +210,8 @@ fn watching<T: Send>(
         let operations = mailboxes.iter().map(|mailbox| mailbox.operations().ok()).collect();
         let idle =
             [0, 1].map(|at| rig.testbed.hosts[at].idle_time().unwrap_or_default().as_secs_f64());
-        anyhow::Ok(Reading { at: clock::now(), sent, idle, operations })
+        let stored = disks.map_or(Ok(0), Disks::traffic)?;
+        anyhow::Ok(Reading { at: clock::now(), sent, idle, stored, operations })
     };
     let mut readings = vec![read()?];
     thread::scope(|scope| {
@@ -203,6 +232,12 @@ fn cores_use(readings: &[Reading], host: usize) -> Vec<f64> {
     let idle =
         |pair: &[Reading]| (pair[1].idle[host] - pair[0].idle[host]) / (pair[1].at - pair[0].at);
     readings.windows(2).map(|pair| (1.0 - idle(pair)).max(0.0)).collect()
+}
+
+/// The storage's traffic between each two readings, as a share of `rate`.
+fn storage_use(readings: &[Reading], rate: f64) -> Vec<f64> {
+    let share = |pair: &[Reading]| (pair[1].stored - pair[0].stored) as f64 / rate / LINK_INTERVAL;
+    readings.windows(2).map(share).collect()
 }
 
 /// The share of its pace that the guest at `place` kept between each two readings before its pause.

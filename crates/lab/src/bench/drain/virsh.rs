@@ -8,8 +8,10 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::disks::Disks;
 use super::scene::SOURCE;
 use crate::bench::contender::tune_tcp;
+use crate::bench::disks::virsh_pacing;
 use crate::bench::qemu_tls;
 use crate::clock::{self, Seconds};
 use crate::libvirt::Rig;
@@ -74,7 +76,11 @@ impl Tuning {
 
     /// Moves every domain to the destination with the least RAM on its way there. Returns when each
     /// `virsh` ran.
-    pub fn drain(self, rig: &Rig) -> Result<BTreeMap<String, Range<Seconds>>> {
+    pub fn drain(
+        self,
+        rig: &Rig,
+        disks: Option<&Disks>,
+    ) -> Result<BTreeMap<String, Range<Seconds>>> {
         let queue = Mutex::new(in_order(&rig.testbed.fleet.vms).into_iter());
         let destinations = &rig.hosts()[1..];
         let arriving_mib = Mutex::new(vec![0; destinations.len()]);
@@ -84,7 +90,7 @@ impl Tuning {
             loads[to] += vm.guest.memory_mib;
             drop(loads);
             let started = clock::now();
-            rig.virsh(SOURCE, &self.command(&vm.name, destinations[to]))?;
+            rig.virsh(SOURCE, &self.command(&vm.name, destinations[to], disks))?;
             arriving_mib.lock()[to] -= vm.guest.memory_mib;
             Ok((vm.name.clone(), started..clock::now()))
         };
@@ -93,7 +99,11 @@ impl Tuning {
         Ok(moves.into_iter().flatten().collect())
     }
 
-    fn command(self, domain: &str, destination: &str) -> String {
+    fn command(self, domain: &str, destination: &str, disks: Option<&Disks>) -> String {
+        let storage = disks.map_or(String::new(), |disks| {
+            let pacing = virsh_pacing(disks.writes(domain).map_or(0, |writes| writes.rate));
+            format!("--copy-storage-all --migrate-disks vda{pacing}")
+        });
         let compression = match self.compression {
             Compression::None => "",
             Compression::Zstd => "--compressed --comp-methods zstd --comp-zstd-level 1",
@@ -101,7 +111,7 @@ impl Tuning {
         };
         format!(
             "migrate --live --p2p --persistent --undefinesource --tls --parallel \
-             --parallel-connections {} {compression} {domain} qemu+tcp://{destination}/system",
+             --parallel-connections {} {compression} {storage} {domain} qemu+tcp://{destination}/system",
             self.channels
         )
     }
