@@ -159,7 +159,39 @@ impl Run {
             text += &format!("\nThe pace of {vm}, which lost most, until its pause:");
             text += &percentages(&[pace]);
         }
-        text
+        text + "\n" + &self.phases()
+    }
+
+    /// When half, 90% and all of the moves took each step, and what was busy until 90% had ended.
+    fn phases(&self) -> String {
+        let quantiles = |step: fn(&Move) -> f64| {
+            let mut times = Vec::from_iter(self.moves.iter().map(step));
+            times.sort_by(f64::total_cmp);
+            [50, 90, 100].map(|percent| times[(times.len() * percent).div_ceil(100) - 1])
+        };
+        let rows = [
+            ("started, s", quantiles(|it| it.started_s)),
+            ("copying, s", quantiles(|it| it.copying_s)),
+            ("paused, s", quantiles(|it| it.paused_s)),
+            ("ended, s", quantiles(|it| it.ended_s)),
+            ("a pause, ms", quantiles(|it| it.pause_ms)),
+        ];
+        let cells = |(name, figures): (&str, [f64; 3])| {
+            Vec::from_iter([name.into()].into_iter().chain(figures.map(|it| format!("{it:.2}"))))
+        };
+        let intervals = (quantiles(|it| it.ended_s)[1] / LINK_INTERVAL).ceil();
+        let uses = [
+            ("the link", &self.link_use),
+            ("the source's cores", &self.source_cores_use),
+            ("a destination's", &self.destination_cores_use),
+            ("the storage", &self.storage_use),
+        ];
+        let means = uses.iter().filter(|(_, shares)| !shares.is_empty()).map(|(name, shares)| {
+            let sum: f64 = shares.iter().take(intervals as usize).sum();
+            format!("{:.0}% of {name}", 100.0 * sum / intervals)
+        });
+        let table = table("moves,half,90%,the last", rows.into_iter().map(cells));
+        format!("{table}\nUntil 90% had ended: {}.", Vec::from_iter(means).join(", "))
     }
 }
 
