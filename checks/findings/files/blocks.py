@@ -46,10 +46,14 @@ class Blocks:
         self.unflushed: dict[int, set[int]] = {}
         # QEMU punches a freed cluster out of a qcow2 file before it stores the tables. Until then an encrypted one would read as noise.
         self.frees_to_noise = False
-        # For a write that begins or ends in a new subcluster, QEMU first zeroes its whole range in the file, also where that held data.
-        self.writes_over_zeros = False
+        # The blocks in a qcow2 image's cluster, or subcluster. If a write begins or ends inside one that reads as zeros,
+        # QEMU may first zero its whole range in the file, also where that held data.
+        self.cluster_blocks = 1
 
     def change(self, first: int, values: list[int], is_answered: bool = True) -> None:
+        if any(edge % self.cluster_blocks and self.may_be_blank(edge) for edge in (first, first + len(values))):
+            for block in range(first, first + len(values)):
+                self.unflushed.setdefault(block, set()).add(0)
         for block, value in enumerate(values, first):
             if is_answered:
                 self.unflushed.setdefault(block, set()).update(self.allowed(block))
@@ -58,8 +62,11 @@ class Blocks:
                 self.discarded.pop(block, None)
             else:
                 self.in_doubt.setdefault(block, set()).add(value)
-            if self.writes_over_zeros and len(values) > 1:
-                self.unflushed.setdefault(block, set()).add(0)
+
+    def may_be_blank(self, block: int) -> bool:
+        """Whether its cluster may have read as zeros since the last flush."""
+        start = block - block % self.cluster_blocks
+        return all(0 in self.allowed(it) | self.unflushed.get(it, set()) for it in range(start, min(start + self.cluster_blocks, len(self.values))))
 
     def discard(self, first: int, count: int) -> None:
         """A device may ignore a discard, and its copy need not, so until its next write the block may read either way."""

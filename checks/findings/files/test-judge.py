@@ -159,9 +159,9 @@ class Files(unittest.TestCase):
 class Blocks(unittest.TestCase):
     """A disk of three blocks that hold a, b and c."""
 
-    def scan(self, requests: list[str], found: list[int], restarts: bool = False, is_encrypted: bool = False, has_subclusters: bool = False) -> None:
+    def scan(self, requests: list[str], found: list[int], restarts: bool = False, is_encrypted: bool = False) -> None:
         it = BlockLedger([[0xA, 0xB, 0xC]])
-        it.disks[0].frees_to_noise, it.disks[0].writes_over_zeros = is_encrypted, has_subclusters
+        it.disks[0].frees_to_noise = is_encrypted
         lines = [f"{count:x} {request}" for count, request in enumerate(requests + ["idle"] * (not restarts))]
         it.read("\nboot\n" + "\n".join(lines + ["boot", "0 scanned"] * restarts) + "\n")
         it.disks[0].judge("vda", found)
@@ -205,13 +205,19 @@ class Blocks(unittest.TestCase):
         self.assert_wrong([discard], noise, is_encrypted=True)
         self.assert_wrong([discard, "flush 0 0 0 0 ok"], noise, restarts=True, is_encrypted=True)
 
-    def test_only_among_subclusters_may_a_long_write_that_a_crash_has_cut_short_leave_zeros(self):
-        write, zeros = "write 0 0 2 10 ok", [0xA, 0, 0xC]
-        self.scan([write], zeros, restarts=True, has_subclusters=True)
-        self.assert_wrong([write], zeros, restarts=True)
-        self.assert_wrong([write], [0xA, 0xB, 0], restarts=True, has_subclusters=True)
-        self.assert_wrong([write], [0x10, 0, 0xC], has_subclusters=True)
-        self.assert_wrong([write, "flush 0 0 0 0 ok"], [0x10, 0, 0xC], restarts=True, has_subclusters=True)
+    def test_a_crash_may_leave_zeros_only_under_an_unflushed_write_that_has_an_end_inside_a_blank_cluster(self):
+        def may_be_zeros(requests: list[str], cluster_blocks: int = 2, restarts: bool = True) -> list[int]:
+            it = BlockLedger([[0, 0, 0xA, 0xB, 0xC, 0xD, 0, 0]])
+            it.disks[0].cluster_blocks = cluster_blocks
+            lines = [f"{count:x} {request}" for count, request in enumerate([*requests, "idle"])]
+            it.read("\nboot\n" + "\n".join(lines + ["boot", "0 scanned"] * restarts) + "\n")
+            return [block for block in range(2, 6) if 0 in it.disks[0].allowed(block)]
+
+        begins, ends, flush = "write 0 1 2 10 ok", "write 0 4 3 10 ok", "flush 0 0 0 0 ok"
+        self.assertEqual([may_be_zeros([begins]), may_be_zeros([ends])], [[2], [4, 5]])
+        for harmless in [begins, flush], ["write 0 0 3 10 ok"], ["write 0 3 2 10 ok"], ["write 0 0 1 20 ok", flush, begins]:
+            self.assertEqual(may_be_zeros(harmless), [], harmless)
+        self.assertEqual(may_be_zeros([begins], cluster_blocks=1) + may_be_zeros([begins], restarts=False), [])
 
 
 class Runs(unittest.TestCase):

@@ -219,6 +219,8 @@ class Writer(Domain):
                 self.other().sync()
             case "define from the live XML":
                 self.define_as_it_runs()
+            case "block copy" if FILTER in disk.driver and SUITE.startswith("bookworm"):
+                self.lose_filter(disk)
             case "block copy":
                 for path, gone in (f"{IMAGES}/{name}-copy", disk.path), (disk.path, f"{IMAGES}/{name}-copy"):
                     self.tenant(f"blockcopy {name} {disk.target} {path} --format {disk.format} --transient-job --pivot --wait")
