@@ -749,7 +749,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-OP11](bug-rotation-fails-the-doctor.md). After a rotation with `renew --online`, hosts fail the doctor.
 - [R7-TL5](bug-false-downtime-of-a-stream.md). The downtime of QEMU's stream leaves out the disks' drain.
 - [R7-LM4](bug-false-brownout.md). The time to define checkpoints is given as the guest's brownout.
-- [R7-SK2, R7-SK5](bug-disk-changes-under-a-filter.md). A disk with `copy_on_read` cannot move after a resize or a pivot.
+- [R7-SK2, R7-SK5](bug-disk-changes-under-a-filter.md). A disk with `copy_on_read` moved wrongly after a resize or a pivot.
+- [SK12](bug-zeros-under-an-unflushed-write.md). QEMU leaves zeros under an unflushed write, which the soak took for a loss.
 - [R7-SK10](bug-base-shows-through-a-regrown-disk.md). A base shows through a flattened disk that has shrunk and grown again.
 - [R7-SK6](bug-prepare-repeats-a-refusal.md). A repeated `--prepare` gives a refusal that no longer holds.
 - [SK3](bug-shrink-under-a-filter.md). After a shrink and a growth under a filter, a guest read its old data.

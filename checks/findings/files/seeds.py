@@ -102,6 +102,9 @@ def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
         manners = rng.sample([(True, False)] * 3 + [(False, False)] * 2 + [(False, True)], MOVES_OF_A_DOMAIN)
         aheads = rng.sample(["whole", rng.choice(["whole", "part", "part"]), rng.choice(["slow", "snapshot"]), "", "", ""], MOVES_OF_A_DOMAIN)
         disks = [f"{next(kinds)}: {rng.choice(DRIVERS)} {next(extras)}" for _ in range(rng.choice([1, 1, 2, 3]))]
+        # There the two together are refused: see disks/subclusters-under-a-filter.sh.
+        if SUITE.startswith("bookworm"):
+            disks = [disk.replace(FILTER, "") if "subclusters" in disk else disk for disk in disks]
         count = min(left, MOVES_OF_A_DOMAIN)
         plans = [plan(*manners[index], aheads[index], index == count - 1) for index in range(count)]
         # There a disk with an I/O thread is not seeded, and its mirror sends 64 KiB for each write.

@@ -10,9 +10,10 @@ from typing import Any
 
 from blocks import BLOCK, STRANGERS_BLOCKS, TABLE_WORDS, BlockLedger, contents
 from domain import IMAGES, QEMU, SHARED, Domain, digests
+from hosts import DECANT
 from judge import Violation, judge_bystanders, judge_requests
-from local_disks import IO_THREAD, Disk, VolumeHost
-from rig import MACHINE, W, say, wait
+from local_disks import FILTER, IO_THREAD, Disk, VolumeHost
+from rig import MACHINE, SUITE, W, say, sh, wait
 
 TABLES = 16 << 20
 # By the tenant, which must all succeed.
@@ -31,7 +32,8 @@ class Writer(Domain):
         self.ledger = BlockLedger([disk.create(self.host, self.other(), rng) for disk in self.local])
         for disk, blocks in zip(self.local, self.ledger.disks, strict=True):
             blocks.frees_to_noise = disk.kind == "qcow2 with LUKS" and "discard='unmap'" in disk.driver
-            blocks.writes_over_zeros = "subclusters" in disk.kind
+            if disk.format == "qcow2" and not disk.is_encrypted:
+                blocks.cluster_blocks = {"qcow2 with small clusters": 1, "qcow2 with subclusters": 4}.get(disk.kind, 16)
         self.console, self.bytes_read = Path(SHARED, f"{name}.console"), 0
         # The digests of files that must stay as they are, by their paths.
         self.precious = digests([host.path(disk.base) for host in hosts for disk in self.local if disk.base])
@@ -261,6 +263,20 @@ class Writer(Domain):
                     path.unlink(missing_ok=True)
                     self.precious.pop(str(path), None)
         return True
+
+    def lose_filter(self, disk: Disk) -> None:
+        """After a block copy libvirt 9.0 no longer follows a disk that has a filter. Its guest must not move until it has been restarted."""
+        copy = f"{IMAGES}/{self.name}-copy"
+        self.tenant(f"blockcopy {self.name} {disk.target} {copy} --format {disk.format} --transient-job --pivot --wait")
+        self.work("w", 50)
+        dry_run = f"{DECANT} vm migrate {self.name} --to {self.other().name} --dry-run"
+        if not wait(lambda: f"writes to `{copy}`" in sh(dry_run, check=False), 60):
+            raise Violation(f"a disk that libvirt no longer follows is not refused: {sh(dry_run, check=False)[-300:]!r}")
+        self.rest()
+        self.stop()
+        self.host.sh(f"mv {copy} {disk.path}")
+        self.redefine()
+        self.start_or_fail()
 
     def snapshot(self, disk: Disk) -> None:
         specs = [f"{it.target},{f'file={IMAGES}/{self.name}-top.qcow2' if it is disk else 'snapshot=no'}" for it in self.local]

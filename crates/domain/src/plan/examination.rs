@@ -12,7 +12,6 @@ use decant_vmm::storage::Storage;
 
 use super::flattening::flatten;
 use super::{Chooser, DiskPlan, Handling, Located, Purpose, Wishes};
-use crate::Libvirt;
 use crate::carrier::backends::Backends;
 use crate::inventory::open_images::recorded_files;
 use crate::inventory::users::check_no_writer;
@@ -20,12 +19,16 @@ use crate::ledger::Place;
 use crate::storage::absence::Absence;
 use crate::storage::arriving::locate;
 use crate::storage::copies::config_drive;
+use crate::storage::filters::{self, Resize};
 use crate::storage::marking::{
     Marked, check_ends_on_a_block, check_fit_to_leave, check_no_snapshot, find_originals,
     list_bitmaps,
 };
 use crate::storage::network::source::redirect;
+use crate::storage::seed::error::SeedError;
+use crate::storage::seed::source as seed;
 use crate::storage::{shares, text};
+use crate::{Libvirt, find_qemu};
 
 /// Asks the destination what it has at the paths of some images. Only the proxy's source can.
 pub type Examiner<'a> = &'a dyn Fn(Vec<Image>) -> Result<Vec<Finding>, String>;
@@ -55,6 +58,8 @@ impl Libvirt {
         check_no_sharer(plan, libvirt, domain).map_err(text)??;
         Backends::query(libvirt, domain, &DomainXml::parse(&facts.xml).map_err(text)?)
             .map_err(text)?;
+        let is_copied = |disk: &Disk| plan.copied().any(|target| target == disk.target);
+        filters::check_in_place((libvirt, domain), &facts.live, is_copied).map_err(text)??;
         let (marks, mut marked) = self.mark((libvirt, domain), &facts, (plan, carrier))?;
         marked.iter().try_for_each(|image| check_no_snapshot(&marks, image)).map_err(text)?;
         let mut disks = facts.live.iter();
@@ -86,8 +91,26 @@ impl Libvirt {
         }
         // Last, since QEMU would wait for storage that hangs, and the guest with it.
         list_bitmaps(libvirt, domain, &mut marked, purpose).map_err(text)?;
+        if purpose == Purpose::Move {
+            let copied = Vec::from_iter(facts.live.iter().filter(|disk| is_copied(disk)));
+            self.complete_resizes((libvirt, domain), &copied).map_err(text)?;
+        }
         let images = marked.into_iter().map(|marked| marked.image).collect();
         Ok(Examined { marks, images, is_flattened, originals })
+    }
+
+    /// Gives the filters of those disks the sizes that have been offered.
+    fn complete_resizes(
+        &self,
+        (job, domain): (&mut Connection, &Domain),
+        disks: &[&Disk],
+    ) -> Result<(), SeedError> {
+        for resize in Resize::pending((job, domain), disks)? {
+            // A copy ahead may still have exports.
+            seed::end(self, (domain, &find_qemu(domain)?.ok_or(SeedError::Ended)?))?;
+            resize.complete((job, domain))?;
+        }
+        Ok(())
     }
 
     /// On the destination: compares each image with its source's.

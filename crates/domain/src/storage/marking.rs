@@ -24,6 +24,7 @@ use crate::ledger::Place;
 use crate::plan::facts::Facts;
 use crate::plan::{Chooser, Defined, DiskPlan, Handling, Located, Purpose};
 use crate::storage::copies::estimate::{allocation, check_whole_read, options_of, thin_bytes};
+use crate::storage::filters::image_bytes;
 use crate::storage::images::bitmap_storage::{DiskBitmaps, all_bitmaps, prepare_to_store};
 use crate::storage::images::qcow2::Header;
 use crate::storage::images::qemu_img::Alone;
@@ -234,11 +235,11 @@ pub(crate) fn check_fit_to_leave(pid: i32, purpose: Purpose) -> io::Result<()> {
     }
 }
 
-/// A disk's size as the guest sees it, in the reply to `query-block`.
+/// A disk's size, in the reply to `query-block`.
 fn size_in(drives: &Value, disk: &Disk) -> Result<u64, String> {
     let drive =
         drives.as_array().into_iter().flatten().find(|drive| is_drive_of(drive, &disk.alias));
-    let bytes = drive.and_then(|drive| drive["inserted"]["image"]["virtual-size"].as_u64());
+    let bytes = drive.and_then(image_bytes);
     bytes.ok_or_else(|| format!("its QEMU shows no size for {}", disk.target))
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod arriving;
 pub(crate) mod copies;
 pub(crate) mod error;
 pub(crate) mod files;
+pub(crate) mod filters;
 pub(crate) mod images;
 pub(crate) mod kept;
 pub(crate) mod marking;

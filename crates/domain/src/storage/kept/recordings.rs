@@ -29,6 +29,7 @@ use super::now_ms;
 use super::register::Version;
 use super::rules::{self, Doubt, Recorded, Shape};
 use crate::durable::{self, PRIVATE, entries, unless_missing};
+use crate::storage::filters::image_bytes;
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::source::Holds;
@@ -264,11 +265,13 @@ fn shape_in<'a>(
     disk: &Disk,
 ) -> Option<(Shape, &'a Value)> {
     let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, &disk.alias));
-    let node = &drive.filter(|_| disk.offset == 0)?["inserted"];
+    let drive = drive.filter(|_| disk.offset == 0)?;
+    let node = &drive["inserted"];
     let shape = Shape {
         target: disk.target.clone(),
         node: node["node-name"].as_str()?.into(),
         bytes: node["image"]["virtual-size"].as_u64()?,
+        image_bytes: image_bytes(drive)?,
         images: disk.numbered.iter().map(|(number, _)| *number).collect(),
         nodes_made,
         is_filter: !["raw", "qcow2", "file"].contains(&node["drv"].as_str()?),

@@ -72,6 +72,8 @@ pub(super) struct Shape {
     /// The node through which the guest reaches it.
     pub node: String,
     pub bytes: u64,
+    /// The size below any filter.
+    pub image_bytes: u64,
     /// libvirt's numbers for its images. A snapshot, or a block job that ends, changes them.
     pub images: Vec<u32>,
     /// See [`decant_libvirt::Status::nodes_made`]. A snapshot that has been committed shows only here.
@@ -205,11 +207,12 @@ mod tests {
             target,
             node,
             bytes: 1,
+            image_bytes: 1,
             images: vec![1],
             nodes_made: Some(1),
             is_filter: false,
         };
-        let changes: [fn(&mut Recorded); 10] = [
+        let changes: [fn(&mut Recorded); 11] = [
             |now| now.is_same_qemu = false,
             |now| now.has_block_job = true,
             |now| now.is_recording = false,
@@ -218,6 +221,7 @@ mod tests {
             |now| now.has_other_writer = None,
             |now| now.shape.node = "two".into(),
             |now| now.shape.bytes = 2,
+            |now| now.shape.image_bytes = 2,
             |now| now.shape.images.push(2),
             |now| now.shape.nodes_made = Some(2),
         ];

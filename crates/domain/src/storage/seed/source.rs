@@ -25,6 +25,7 @@ use super::reader::Reader;
 use super::tap::{self, Node, Tap};
 use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
+use crate::storage::filters::{image_bytes, image_node};
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::nbd::{Context, Pool};
 use crate::storage::nbd_server::{ExportError, aborts_in_io_threads, hangs_beside_jobs};
@@ -114,17 +115,19 @@ impl Seeding {
         tap::sweep(&mut monitor, (domain, qemu))?;
         check_readable(&mut monitor, domain, disks, is_under_job)?;
         let drives = monitor.qmp(domain, "query-block", json!({}))?;
-        let node_of = |Disk { alias, numbered, format, .. }: &Disk| {
-            let drive = drives.as_array()?.iter().find(|drive| is_drive_of(drive, alias))?;
-            let (name, image) = (&drive["inserted"]["node-name"], &drive["inserted"]["image"]);
-            let (name, bytes) = (name.as_str()?.to_owned(), image["virtual-size"].as_u64()?);
-            // A raw image has nothing below it, and may have no node of its format.
-            let own = numbered.first().filter(|_| format != "raw");
-            let image = own.map_or(name.clone(), |(index, _)| format!("libvirt-{index}-format"));
-            Some(Node { name, image, bytes })
-        };
         let missing = || decant_libvirt::Error::Monitor("one of its disks has gone".into());
-        let nodes = disks.iter().map(node_of).collect::<Option<_>>().ok_or_else(missing)?;
+        let node_of = |disk: &Disk| {
+            let mut all = drives.as_array().into_iter().flatten();
+            let drive = all.find(|drive| is_drive_of(drive, &disk.alias)).ok_or_else(missing)?;
+            let name = drive["inserted"]["node-name"].as_str().ok_or_else(missing)?.into();
+            // A raw image has nothing below it, and may have no node of its format.
+            let image = match disk.numbered.first().filter(|_| disk.format != "raw") {
+                Some((index, _)) => format!("libvirt-{index}-format"),
+                None => image_node((&mut monitor, domain), (disk, drive))?.ok_or_else(missing)?,
+            };
+            Ok(Node { name, image, bytes: image_bytes(drive).ok_or_else(missing)? })
+        };
+        let nodes = disks.iter().map(node_of).collect::<Result<_, SeedError>>()?;
         let files = open_images(&mut monitor, (domain, qemu), disks)?;
         let tap = Arc::new(Tap::new(monitor, (domain, qemu), nodes)?);
 

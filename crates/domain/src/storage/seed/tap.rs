@@ -46,6 +46,7 @@ pub(crate) struct Node {
     pub name: String,
     /// The node that is read. It lies below any filter, since a read through `copy_on_read` writes.
     pub image: String,
+    /// The size of that node.
     pub bytes: u64,
 }
 
@@ -130,7 +131,8 @@ impl Tap {
         let mut client = self.open(&session, &id, Some(context))?;
         drop(session);
 
-        let dirty = client.extents(context, 0..node.bytes, usize::MAX)?;
+        // The guest writes nothing beyond a filter that has missed a resize.
+        let dirty = client.extents(context, 0..node.bytes.min(client.bytes), usize::MAX)?;
         drop(client);
         let mut session = self.session()?;
         nbd_server::remove_export(&mut session.monitor, (&self.domain, &id), Beside::HeldMirror)?;
