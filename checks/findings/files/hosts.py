@@ -13,7 +13,8 @@ import rig
 from rig import W, sh, wait
 
 CONTROLLER = "10.9.0.254:7400"
-DECANT = f"{W}/decant --controller {CONTROLLER} --certs {W}/certs/operators/ann"
+# Its orders wait for restarted agents. See lib/operator.
+DECANT = f"{W}/operator/decant --controller {CONTROLLER} --certs {W}/certs/operators/ann"
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 STORAGE = "/var/cache/decant-lab/trixie+storage/usr"
 LIBRARIES = f"{STORAGE}/lib/x86_64-linux-gnu"

@@ -29,7 +29,6 @@ is_blocked "while its agent is down"
 start_agent b
 { await 60 eval "[ ! -L '$W/b/etc/libvirt/qemu/web.xml' ] && grep -q Held '$W/a-agent.log'"; } || fail "the move is not in doubt"
 is_blocked "in doubt"
-# b comes back with another MAC address.
 power_off b; power_on b; ip neigh flush all; on a ip neigh flush all
 is_blocked "after a reboot"
 if [ "$way" = controller ] || [ "$verdict" = alone ]; then start_agent b; fi

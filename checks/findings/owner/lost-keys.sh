@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2015 # Each `||` is for the failure of any command before it.
-# b loses power in the postcopy of a guest with UEFI variables, a TPM and a shared disk, and its held copy is discarded.
+# b loses power in the postcopy of a guest with UEFI variables, a TPM and a shared disk, and the controller discards its held copy.
 # a must not start it until an operator says so, and must then start it with its own keys.
 export SUITE=trixie+devices
 # shellcheck source=checks/findings/libvirt/lib/hosts.sh
@@ -10,9 +10,9 @@ export SUITE=trixie+devices
 host a; host b; boot_with_keys /srv/vms/web.qcow2; v a autostart web
 hold_postcopy web; fleet a b; await 60 listed web || fail "web is not listed"
 await 30 decant vm migrate web --to b --no-wait || fail "no move"
-to_held_postcopy web
+to_held_postcopy web; await 60 listed web postcopy || fail "the controller does not hear of the resume"
 power_off b; power_on b; ip neighbour flush all; on a ip neighbour flush all; start_agent b
-await 90 listed web held && await 30 decant vm resolve web --discard || fail "no held copy: $(decant vm list)"
+await 90 listed web failed || fail "it is not lost: $(decant vm list)"
 await 30 eval "ls $W/a$VARIABLES.decant-old-* && test ! -e $W/a/var/lib/libvirt/qemu/save/web.save" || fail "nothing is set aside"
 # The command must not mean the lost guest while another domain has its name.
 UUID=$(cat /proc/sys/kernel/random/uuid) xml web >"$W/namesake.xml"; v a define "$W/namesake.xml" || fail "the namesake"
