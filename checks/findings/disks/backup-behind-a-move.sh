@@ -15,7 +15,10 @@ await 3 grep -q . "$W/backup" && fail "it does not wait: $(cat "$W/backup")"
 decant migration cancel web >/dev/null || fail "the cancel"
 wait $backup || bug "the backup is refused: $(cat "$W/backup")"
 # The backup may lose its race with the clearing. 307 is Confirm, which ends the job.
-order=$(grep -Eo 'blockdev-mirror|job-dismiss|procedure=307' "$W/a-agent.log" | sed -n '/mirror/,$p' | uniq | xargs)
+calls() { grep -Eo 'blockdev-mirror|job-dismiss|procedure=307' "$W/a-agent.log" | sed -n '/mirror/,$p' | uniq | xargs; }
+# A queue writes the log.
+has_logged_confirm() { [[ $(calls) = *307* ]]; }
+await 30 has_logged_confirm; order=$(calls)
 [ "$order" = "blockdev-mirror job-dismiss procedure=307" ] || bug "libvirt was asked for: $order"
 runs a web || bug "the guest does not run"
 fine "the backup begins"

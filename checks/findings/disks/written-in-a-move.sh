@@ -14,14 +14,14 @@ if [ "$1" = device ]; then
 else head -c 64M /dev/urandom >"$disk"; fi
 boot a web "$(drive 0 raw $IMAGES/web.raw "cache='none'")"; ask a web "w 0 0 8192 17" "f 0"
 fleet a b; await 60 listed web || fail "web is not listed"
-throttle a 20mbit
+throttle a 20mbit; hold web BeforePause
 decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
 has_start() { for copy in "$W/b$IMAGES"/web.raw*; do cmp -s -n $((8 << 20)) "$disk" "$copy" && return; done; return 1; }
 await 60 has_start || fail "no copy: $(cat "$W/outcome")"
 if [ -z "$CONTROL" ]; then dd if="$W/new" of="$disk" bs=1M conv=fsync,notrunc status=none || fail dd
 elif [ "$1" = device ]; then : 3<>"$disk"; fi
 before=$(ask a web "s 0 0 8192"); [[ $CONTROL || $before = *=187* ]] || fail "the guest does not see the write"
-wait $move; tail -n 2 "$W/outcome"
+release web BeforePause; wait $move; tail -n 2 "$W/outcome"
 if ! runs b web; then
     [ -z "$CONTROL" ] || bug "the move has failed, though nobody wrote"
     { await 30 runs a web && grep -q 'another process' "$W/outcome"; } || fail "the move"

@@ -12,5 +12,6 @@ stop c1; cp $W/copy $W/store; controller; must decant host list; sleep 1
 show decant store import $W/fleet.json --merge || broken import
 [ "$1" != control ] || show decant host drain a
 sleep 4; show decant host list; show decant vm list
-[ "$(runs_on web)" = a ] && fine "web stays off c"
+for _ in {1..60}; do where=$(runs_on web); [ -z "$where" ] || break; done
+[ "$where" = a ] && fine "web stays off c"
 bug "the import has let web move to c, which the file closes to it"

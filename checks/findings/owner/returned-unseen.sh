@@ -10,6 +10,7 @@ await 30 is_marked || fail "no mark"
 await 30 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save" || fail "the start blocker stays"
 if [ "$1" = paused ]; then v b suspend web; else end "${AGENT[a]}"; fi
 if [ "$1" = failed ]; then
+    await 60 eval 'v b domjobinfo web | grep -q "Job type: *None"' || fail "b's agent keeps its job"
     throttle b 1mbit; v b migrate --live web qemu+tcp://a/system &
     await 30 eval 'v b domjobinfo web | grep -q "Data processed"' || fail "the migration does not begin"
     v b domjobabort web; wait $!; await 30 eval '! qemu_pid a web' || fail "a keeps a QEMU"
