@@ -1,9 +1,36 @@
 # Where the time goes
 
-**The question that one machine cannot answer.** When 400 hosts each have a link and a processor of their own, what does a rollout wait for: the links, the processors, the spare memory, or the controller?
-On one machine the hosts share their cores, so only stand-ins and a model have been timed at that size.
+## One host with local disks
+
+**The run.** `decant-lab bench drain --disks-gib 12 --timeline`, on an otherwise idle virtual machine with 32 EPYC cores. Fifteen KVM domains that `virsh` started leave for three hosts, over 25 Gbit/s with TLS.
+Twelve have 1 to 8 GiB of random memory, and dirty up to 2 GB/s. All have a raw local disk, of 0.2 to 3.6 GiB, and three write to theirs. Every page and block was right.
+**What was scaled:** the RAM is a sixteenth of a real host's, and the disks far less. All four hosts' disks are on one ext4, on one virtual disk, which so carries both the reads and the writes. The three destinations share eight cores.
+
+**The limit** is the larger of the link's time for the data, 12.3 s, and the storage's own time for a bare copy of the disks, which each run measures: 9 to 12 s.
+
+### Before, at 9933810e
+
+One run of each. A first run of decant's, on the cold machine, was cut off after 200 s, and its log was not kept.
+
+| moves, in s | decant: half | 90% | the last | virsh: half | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Started | 33.6 | 38.6 | 39.5 | 0.0 | 10.7 | 10.7 |
+| Paused | 37.5 | 41.2 | 42.3 | 17.2 | 30.2 | 32.3 |
+| Ended | 37.6 | 41.3 | **42.4** | 17.9 | 30.8 | **32.6** |
+| A pause, ms | 85 | 119 | 140 | 245 | 404 | 448 |
+
+| until 90% had ended | the link | the source's cores | a destination's | the storage | the worst guest's lost work |
+| --- | --- | --- | --- | --- | --- |
+| decant | 31% | 36% | 25% | 30% | 7.2 s |
+| virsh | 44% | 58% | 57% | 30% | 30.1 s |
+
+**decant took 3.5 times the limit, and nothing was busy.** The tail is 1 s. The time goes at the start: half of the moves waited 33 s for the first ones, whose disks were copied at a third of the storage's rate.
+So the requests to the storage come first, and then how the disks of one move overlap with the RAM of another.
 
 ## A rollout of 400 hosts
+
+**The question that one machine cannot answer.** When 400 hosts each have a link and a processor of their own, what does a rollout wait for: the links, the processors, the spare memory, or the controller?
+On one machine the hosts share their cores, so only stand-ins and a model have been timed at that size.
 
 **The run.** 400 virtual machines of one core and 4 GiB, and one controller with its own store on a machine of eight cores, at d0e448f2, by [`scripts/time-spent`](../docs/multi-host.md#where-a-rollouts-time-goes). One run.
 The number of hosts and VMs is Kestrel's: 4,800 VMs, twelve to a host, with 10% spare on each host, and two hosts that never return. **The memory is not:** no machine here holds 512 GB.
