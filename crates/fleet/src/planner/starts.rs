@@ -24,6 +24,27 @@ const DOMAIN_LEAD_S: f64 = 1.5;
 pub(super) const UNMEASURED_RATE: f64 = 3.125e9;
 /// On a slow path one move sends, and the next fills its gaps.
 const MOVES_ON_SLOW_PATH: usize = 2;
+/// More sources than this send to one host only while each would get [`MIN_SOURCE_RATE`], which is 100 Mbit/s.
+/// Under that, their handshakes, pings and timeouts take much of the link, and of the destination's cores.
+const SOURCES_ON_SLOW_LINK: usize = 4;
+const MIN_SOURCE_RATE: f64 = 12.5e6;
+
+/// The moves that reach one host from others that answer.
+#[derive(Debug, Default)]
+struct Inflow {
+    sources: FxHashSet<usize>,
+    /// The sum of the moves' rates.
+    rate: f64,
+}
+
+impl Inflow {
+    fn has_room_for(&self, source: usize) -> bool {
+        let count = self.sources.len() + 1;
+        self.sources.contains(&source)
+            || count <= SOURCES_ON_SLOW_LINK
+            || self.rate >= count as f64 * MIN_SOURCE_RATE
+    }
+}
 
 /// The moves that leave one host.
 #[derive(Debug, Default)]
@@ -59,6 +80,7 @@ impl<'a> CapacityTable<'a> {
             hosts.iter().map(|it| (it.occupancy.leaving.count, it.occupancy.arriving.count));
         let (mut leaving, mut arriving): (Vec<_>, Vec<_>) = counts.unzip();
         let (mut outflows, mut uplinks) = (self.outflows(), self.uplinks());
+        let mut inflows = self.inflows();
         let has_spare_link: FxHashSet<_> =
             outflows.iter().filter(|it| it.1.has_spare_link()).map(|it| *it.0).collect();
 
@@ -68,6 +90,7 @@ impl<'a> CapacityTable<'a> {
         queue.retain(|(assignment, path, wait)| {
             let &Assignment { vm, source, destination, .. } = assignment;
             let outflow = outflows.entry(source).or_default();
+            let inflow = inflows.entry(destination).or_default();
             let on_path = outflow.on_path.get(&destination).copied().unwrap_or(0);
             let is_slow = path.is_slow();
             let runs_dry = outflow.runs_dry(vm, self.snapshot.rates.best(hosts[source].key));
@@ -91,12 +114,14 @@ impl<'a> CapacityTable<'a> {
                 && (may_try || !is_trial)
                 && leaving[source] < limit.unwrap_or(MAX_MOVES_OUT)
                 && arriving[destination] < usual.saturating_mul(2)
+                && inflow.has_room_for(source)
                 && uplinks.as_ref().is_none_or(|it| it.have_room_for(self.crossing(assignment)));
             if can_start {
                 uplinks.iter_mut().for_each(|it| it.add(self.crossing(assignment)));
                 tried.extend(is_trial.then_some(destination));
                 leaving[source] += 1;
                 arriving[destination] += 1;
+                inflow.sources.insert(source);
                 *outflow.on_path.entry(destination).or_default() += 1;
                 outflow.on_slow_paths += usize::from(is_slow);
                 outflow.remaining_bytes += self.bytes_to(vm, source, destination) as f64;
@@ -149,6 +174,16 @@ impl<'a> CapacityTable<'a> {
         &Assignment { source, destination, .. }: &Assignment,
     ) -> Crossing {
         Crossing { source, from: self.capacity(source).rack, to: self.capacity(destination).rack }
+    }
+
+    fn inflows(&self) -> FxHashMap<usize, Inflow> {
+        let mut inflows: FxHashMap<usize, Inflow> = FxHashMap::default();
+        for (route, transfer) in self.transfers().filter(|(route, _)| self.is_connected(route)) {
+            let inflow = inflows.entry(route.destination).or_default();
+            inflow.sources.insert(route.source);
+            inflow.rate += transfer.transfer_rate as f64;
+        }
+        inflows
     }
 
     fn outflows(&self) -> FxHashMap<usize, Outflow> {

@@ -25,6 +25,7 @@ struct HostCapacity {
     rates: PathRates,
     /// What the moves report of their paths. Without it, none may be redirected.
     path_rate: Option<u64>,
+    transfer_rate: u64,
 }
 
 impl HostCapacity {
@@ -119,6 +120,7 @@ impl HostCapacity {
                 destination,
                 may_redirect,
                 path_rate,
+                transfer_rate: self.transfer_rate,
                 ..Transfer::default()
             })
         };
@@ -186,6 +188,24 @@ fn the_biggest_start_first_and_spread_out() {
     assert_eq!(routes(&plan.starts), ["a2>b", "a3>c", "a4>d", "a1>d"]);
     let [vm, source, destination] = ["a0", "a", "c"].map(Key::of);
     assert_eq!(plan.reservations, [Reservation { vm, source, destination, purpose: source }]);
+}
+
+#[test]
+fn only_a_few_hosts_send_into_one_slow_link_at_once() {
+    let sources_at = |transfer_rate| {
+        let mut fleet =
+            HostCapacity::new(&[[(9, &[8][..]); 20].as_slice(), &[(999, &[])]].concat());
+        fleet.machines[..20].iter_mut().for_each(|machine| machine.service = Service::Draining);
+        fleet.transfer_rate = transfer_rate;
+        let mut started = 0;
+        for _ in 0..20 {
+            let starts = fleet.plan(&[]).starts;
+            starts.iter().for_each(|start| fleet.start(start));
+            started += starts.len();
+        }
+        started
+    };
+    assert_eq!([sources_at(1 << 20), sources_at(100 << 20)], [4, 20]);
 }
 
 #[test]
