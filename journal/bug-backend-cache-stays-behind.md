@@ -16,6 +16,6 @@ A virtiofsd has no direct mode, so each share is synced before and in the pause:
 
 **Cost.** A disk whose backend uses the page cache blocks a drain until that backend is restarted. A raw disk whose guest writes a qcow2 header to its first sector is refused too.
 
-**Not covered.** A cache in another backend's own memory, which no file shows. It is part of what `vouched_servers` vouches for.
+**Not covered.** A cache in the backend's own memory, which no file shows. That became [XA2](bug-tables-in-the-backend.md), whose fix replaced the lists of formats and modules.
 
 **Test.** `backends/cache.sh` and `backends/written-out.sh`.

@@ -9,7 +9,8 @@
 host a; host b; truncate -s 16M "$W/lun"; [ "$1" != qcow2 ] || { on a qemu-img create -q -f qcow2 "$W/lun" 16M; truncate -s 16M "$W/lun"; }
 for h in a b; do
     block_device $h /run/lun "$W/lun"
-    serve $h "driver=host_device,filename=/run/lun,cache.direct=$([ $h = "$1" ] && echo off || echo on)"
+    lun=driver=host_device,filename=/run/lun; [ "$1" != qcow2 ] || lun=driver=qcow2,file.driver=host_device,file.filename=/run/lun,file.locking=off
+    serve $h "$lun,cache.direct=$([ $h = "$1" ] && echo off || echo on)"
     [ $h != "$1" ] || cached=$!
 done
 boot a web "$(served_disk "")" "$SHARED_RAM"

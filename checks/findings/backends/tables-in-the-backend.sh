@@ -1,10 +1,11 @@
 #!/bin/bash
-# tables-in-the-backend.sh nbd|vdi [control]: each host's qemu-storage-daemon serves a vhost-user disk from one shared image: qcow2 behind an NBD server, or a VDI file.
-# The guest writes and flushes 1 MiB, and then reads it again and again. The control's image is raw.
+# tables-in-the-backend.sh nbd|vdi|monitor [control]: each host's qemu-storage-daemon serves a vhost-user disk from one shared image: qcow2 behind an NBD server, or a VDI file.
+# With `monitor` that VDI file is opened by the daemon's monitor, and is not on its command line.
+# The guest writes and flushes 1 MiB, and then reads it again and again. The control's image is raw, and must move.
 # shellcheck disable=SC1091,SC2015,SC2016,SC2034,SC2086
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 TABLE="vouched_servers = ['/run/vda']"; host a; host b
-format=qcow2; [ $1 != vdi ] || format=vdi; [ "$2" != control ] || format=raw
+format=qcow2; [ $1 = nbd ] || format=vdi; [ "$2" != control ] || format=raw
 on a qemu-img create -q -f $format /srv/vms/disk 16M
 file=file.driver=file,file.filename=/srv/vms/disk,file.locking=off
 if [ $1 = nbd ]; then
@@ -13,7 +14,16 @@ if [ $1 = nbd ]; then
     file=file.driver=nbd,file.server.type=inet,file.server.host=10.9.0.2,file.server.port=10809
 fi
 for h in a b; do
-    daemon $h backend qemu-storage-daemon --blockdev node-name=disk,driver=$format,$file --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path=/run/vda,writable=on
+    if [ $1 = monitor ]; then
+        daemon $h backend qemu-storage-daemon --chardev socket,id=monitor,path=/run/qmp,server=on,wait=off --monitor monitor --blockdev node-name=file,${file//file./}
+        await 10 on $h python3 -c "import json, socket
+monitor = socket.socket(socket.AF_UNIX); monitor.connect('/run/qmp'); monitor = monitor.makefile('rw'); monitor.readline()
+export = {'type': 'vhost-user-blk', 'id': 'disk', 'node-name': 'disk', 'addr': {'type': 'unix', 'path': '/run/vda'}, 'writable': True}
+for command, arguments in ('qmp_capabilities', {}), ('blockdev-add', {'driver': '$format', 'node-name': 'disk', 'file': 'file'}), ('block-export-add', export):
+    print(json.dumps({'execute': command, 'arguments': arguments}), file=monitor, flush=True); assert 'return' in monitor.readline()" || fail "no monitor"
+    else
+        daemon $h backend qemu-storage-daemon --blockdev node-name=disk,driver=$format,$file --export vhost-user-blk,id=disk,node-name=disk,addr.type=unix,addr.path=/run/vda,writable=on
+    fi
     await 10 on $h chmod 666 /run/vda || fail "no backend"
 done
 cp target/guests/devices.kernel "$W/shared/kernel"; mkdir "$W/root"
@@ -30,6 +40,10 @@ MIB=256 OS="<initrd>/srv/vms/initrd</initrd>" FILL="console=ttyS0 quiet rdinit=/
     "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>" | sed s,vms/guest,vms/kernel, >"$W/domain.xml"
 v a define "$W/domain.xml" && v a start web && await 45 grep -q tick "$W/a/var/log/libvirt/qemu/web.console" || fail "no guest"
 last() { grep -a 'tick.*lines' "$W/$1/var/log/libvirt/qemu/web.console" | tail -n 1 | tr -d '\r'; }
-before=$(last a); fleet a b; migrate web b; runs b web || fine "it is refused"
+before=$(last a); fleet a b; migrate web b
+if ! runs b web; then
+    [ $format != raw ] || bug "a raw image is refused: $(cat "$W/outcome")"
+    runs a web && grep -q "driver .$format., which is not raw" "$W/outcome" || fail "the move"; fine "it is refused"
+fi
 await 15 advances b web || fail "the guest stands"; sleep 2
 [ "$before" = "$(last b)" ] || bug "what the guest wrote and flushed is gone: '$before' on a, '$(last b)' on b"; fine "$before"

@@ -380,7 +380,8 @@ fn local_server(source: Node<'_, '_>) -> Option<String> {
     children(source, "host").map(address).collect::<Option<Vec<_>>>()?.into_iter().next()
 }
 
-fn is_loopback(host: &str) -> bool {
+/// Whether that name or address leads each host to itself.
+pub fn is_loopback(host: &str) -> bool {
     match host.trim_matches(['[', ']']).parse::<IpAddr>().map(|it| it.to_canonical()) {
         Ok(address) => address.is_loopback() || address.is_unspecified(),
         Err(_) => {

@@ -40,6 +40,11 @@ impl Monitor {
         self.socket.get_mut().allow(time);
     }
 
+    /// The pid of the process that answers.
+    pub fn peer(&self) -> io::Result<i32> {
+        self.socket.get_ref().peer()
+    }
+
     /// Carries out a command, and returns its result.
     pub fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
         self.call_with(command, arguments, None)

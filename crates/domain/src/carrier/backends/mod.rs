@@ -26,6 +26,7 @@ pub mod late_writes;
 mod physical;
 mod ring;
 pub mod servers;
+mod storage_daemon;
 
 use std::fs::{self, File};
 use std::io;

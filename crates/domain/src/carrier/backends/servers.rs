@@ -12,6 +12,8 @@ use std::{fs, io};
 use decant_vmm::storage::{Mount, Storage, open_files};
 use rustix::fs::{FileType, OFlags};
 
+use super::storage_daemon::{self, Unknown};
+
 /// File systems whose page cache every reader goes through, or which keep their hosts' caches in step.
 const COHERENT: [&str; 15] = [
     "ext2",
@@ -31,11 +33,8 @@ const COHERENT: [&str; 15] = [
     "lustre",
 ];
 
-/// How qcow2, QED, VMDK and VHDX begin. A backend keeps such an image's tables in its own memory.
-const FORMATS: [&[u8]; 4] = [b"QFI\xfb", b"QED\0", b"KDMV", b"vhdxfile"];
-
-/// The drivers of QEMU's that have a cache of their own. Each is loaded only when it is used.
-const CACHING_MODULES: [&str; 2] = ["block-rbd.so", "block-gluster.so"];
+/// It holds the sockets that it has passed to its services, and serves none.
+const ACTIVATOR: &str = "systemd";
 
 /// Why a backend may keep a write from another host, or give the guest an older one.
 #[derive(Debug, thiserror::Error)]
@@ -48,14 +47,8 @@ pub enum Unfit {
         .0.display()
     )]
     PageCache(PathBuf),
-    #[error(
-        "writes {}, which is not raw, and two backends cannot share such an image; serve a raw \
-         one, or make it a `<disk type='file'>`",
-        .0.display()
-    )]
-    Format(PathBuf),
-    #[error("has loaded {0}, whose cache no move can empty; make it a `<disk type='network'>`")]
-    Module(&'static str),
+    #[error(transparent)]
+    Unknown(#[from] Unknown),
     #[error("names no `--shared-dir`, so what it has cached cannot be written out")]
     NoDirectory,
     #[error("cannot be inspected: {0}")]
@@ -112,11 +105,21 @@ impl Servers {
 
     /// For a disk: fails unless each write that they complete is at once what another host would read.
     pub fn check_uncached(&self) -> Result<(), Unfit> {
-        if self.is_empty() {
+        let programs = self.0.iter().filter_map(|&pid| Some((pid, program_of(pid)?)));
+        let servers = Vec::from_iter(programs.filter(|(_, program)| program != ACTIVATOR));
+        if servers.is_empty() {
             return Err(Unfit::Unseen);
         }
         let storage = Storage::spawn()?;
-        self.0.iter().try_for_each(|&pid| check_uncached(&storage, pid))
+        for (pid, program) in servers {
+            if program != storage_daemon::PROGRAM {
+                return Err(Unknown::Program(program).into());
+            }
+            let command = read_text(&format!("/proc/{pid}/cmdline"))?;
+            storage_daemon::check(pid, &command, |path| as_seen_by(pid, path))?;
+            check_page_cache(&storage, pid)?;
+        }
+        Ok(())
     }
 
     /// For a file system: a directory of each mount that they serve.
@@ -155,11 +158,13 @@ pub fn with_mounts_below(share: &Path, mounts: &BTreeMap<u64, Mount>) -> Vec<Pat
     paths.into_iter().map(PathBuf::from).collect()
 }
 
-fn check_uncached(storage: &Storage, pid: i32) -> Result<(), Unfit> {
-    let maps = read_text(&format!("/proc/{pid}/maps"))?;
-    if let Some(module) = CACHING_MODULES.into_iter().find(|module| maps.contains(module)) {
-        return Err(Unfit::Module(module));
-    }
+/// The file name of a process's program, even if an upgrade has replaced that. `None` if it has ended.
+fn program_of(pid: i32) -> Option<String> {
+    let program = fs::read_link(format!("/proc/{pid}/exe")).ok()?;
+    Some(program.file_name()?.to_string_lossy().trim_end_matches(" (deleted)").into())
+}
+
+fn check_page_cache(storage: &Storage, pid: i32) -> Result<(), Unfit> {
     let mounts = mounts_of(&pid.to_string())?;
     for (fd, path) in open_files(pid)? {
         let Ok(info) = read_text(&format!("/proc/{pid}/fdinfo/{fd}")) else { continue };
@@ -186,13 +191,6 @@ fn check_uncached(storage: &Storage, pid: i32) -> Result<(), Unfit> {
         let is_coherent = !stat.is_device() && kind.is_some_and(|kind| COHERENT.contains(&&*kind));
         if !is_coherent && !flags.contains(OFlags::DIRECT) {
             return Err(Unfit::PageCache(path));
-        }
-        // The guest's RAM is among its files, and begins with whatever the guest likes.
-        if !maps.contains(&*path.to_string_lossy()) {
-            let head = storage.head(storage.open(file, OFlags::RDONLY)?)?;
-            if FORMATS.iter().any(|magic| head.starts_with(magic)) {
-                return Err(Unfit::Format(path));
-            }
         }
     }
     Ok(())
@@ -256,6 +254,12 @@ mod tests {
             assert!(Servers::at(&path).unwrap().0.contains(&std::process::id().cast_signed()));
         }
         assert!(matches!(Servers::at(&other).unwrap().check_uncached(), Err(Unfit::Unseen)));
+    }
+
+    #[test]
+    fn a_disk_of_an_unknown_program_is_refused() {
+        let verdict = Servers(vec![std::process::id().cast_signed()]).check_uncached();
+        assert!(matches!(verdict, Err(Unfit::Unknown(Unknown::Program(_)))));
     }
 
     #[test]
