@@ -6,6 +6,19 @@
 
 **Cause.** inotify tells of no write through a mapping or by AIO, and a touch accounted for the new time.
 
-**Fix.** A file that anyone has had open for writing is in doubt. Up to 128 MiB it is hashed again in the pause. A larger one fails the move, which can be repeated. Nova sets a base's times without opening it.
+| try | what was wrong with it |
+| --- | --- |
+| Any open for writing is a doubt, and fails a move whose base has over 128 MiB | [A neighbour's stop](bug-neighbours-stop-fails-a-move.md) opens the base. |
+| Only with a new modification time | A writer can put that back, and the old hash was then remembered for later moves. Nova's touch still failed a move. |
+| **Only with a new change time, and read the file again at once** | |
 
-**Test.** `a_write_through_a_mapping_is_noticed_behind_a_touch` in `vmm/src/disks/hashed.rs`.
+**Fix.** Every write needs an open for writing, and gives a new change time, which no program can set. libvirt's stop makes only the first, and its label only the second. A thread looks at each hashed file ten times a second, and forgets either if it comes alone.
+Both together are a doubt, which a new reading settles while the guest runs. Moves on one base share that reading. A write that inotify does tell of still fails the move even if the hash is the same afterwards, since the copy may have been filled from a base that was short.
+
+**Cost.** Each touch has the base read again, on one core.
+
+**What is left (XD4).** A doubt about over 128 MiB that is not settled by the pause fails the move, and the guest stays. The source puts the pause off for up to 8 s. The destination is not told that a pause is near, and has no message by which to put it off.
+
+**Not covered.** The kernel sets no time for a write to a mapped page that is already writable. So a program that had written to a base by a mapping just before its hash, and goes on doing so after Prepare, is not seen.
+
+**Test.** `disks/base-opened-in-a-move.sh` with `touch` and `map`, on each host, and the tests of `vmm/src/disks/hashed.rs`.

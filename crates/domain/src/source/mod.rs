@@ -13,7 +13,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use decant_libvirt::{Connection, Domain};
 use decant_memory::WriteLog;
@@ -56,6 +56,9 @@ use crate::{End, Libvirt, Mover, find_qemu, suspension};
 const GUARD_INTERVAL: Duration = Duration::from_millis(10);
 
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// For a base that was touched to be read again. The engine waits longer for any disk, and then cannot name the base.
+const REHASH_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// A domain that is leaving this host.
 pub struct Departure {
@@ -445,6 +448,9 @@ impl Vmm for Departure {
         if let Some(refusal) = ImageWatch::look(&self.copy.libvirt, &self.copy.domain) {
             return Err(Error::failed(ACTION, refusal));
         }
+        let deadline = Instant::now() + REHASH_TIMEOUT;
+        let hashed = self.hashed.lock().iter().flatten().try_for_each(|it| it.check_by(deadline));
+        hashed.map_err(|why| Error::failed(ACTION, why))?;
         self.servers.check(self.copy.process()?.pid()).map_err(|it| self.copy.blame(ACTION, it))?;
         self.with_backends(ACTION, Backends::check_working)?;
         // `/proc` shows no request to a network disk.

@@ -1,13 +1,17 @@
 //! A file whose hash a move relies on: a local base, an ISO or a config drive.
 //!
 //! A hash says nothing once someone has written to the file. QEMU's image locks keep out the writers
-//! that honor them. The others are noticed by inotify, or by the file's size and modification time.
-//! That time alone would not do: `cp -p` can leave it as it was, and Nova touches a base whenever it
-//! uses that. The change time would not do either, since libvirt labels each image as QEMU starts.
-//! A write through a mapping or by Linux's AIO raises no event, so whoever could make one puts the hash in doubt.
+//! that honor them. inotify tells of the others, unless they write through a mapping or by Linux's AIO.
+//! Even those must open the file for writing, and give it a new change time, which no program can set.
+//!
+//! So the two together put the hash in *doubt*, and the file is read again while the guest runs. Neither
+//! would do alone: libvirt opens a base for writing whenever a domain on it stops, and labels it whenever
+//! one starts. See `journal/bug-mapped-write-behind-a-touch.md`.
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
@@ -15,21 +19,30 @@ use rustix::fs::inotify::ReadFlags;
 
 use super::find_image;
 use super::handover::{FORBIDS, READS, RESIZES, WRITES};
-use super::hashes::{Seal, remember, sha256};
+use super::hashes::{Seal, remember, sha256, sha256_if_ready};
 use crate::storage::{Handle, Locked, Stat, Storage};
 
 /// A guest's pause waits for no more than this to be read again.
 const MAX_BYTES_IN_PAUSE: u64 = 128 << 20;
 
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A file that has been hashed, and is watched from before that until this is dropped.
 pub struct Hashed {
     path: PathBuf,
+    stat: Stat,
+    /// Its modification time when it was hashed.
+    modified: u64,
+    /// The open file that has the image's locks, if any were taken.
+    locks: Option<Handle>,
+    watched: Arc<Watched>,
+}
+
+/// What is shared with the thread that settles doubts as they arise.
+struct Watched {
     /// A helper of its own, which outlasts the proof's markers.
     storage: Storage,
     file: Handle,
-    stat: Stat,
-    /// The open file that has the image's locks, if any were taken.
-    locks: Option<Handle>,
     /// `None` on a host that has run out of inotify's instances.
     watch: Option<Handle>,
     sha256: String,
@@ -47,41 +60,42 @@ struct History {
 struct Stamp {
     bytes: u64,
     modified: u64,
+    changed: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Change {
+    /// At most its attributes were set.
     None,
-    /// Someone has set the file's attributes, which accounts for its new time.
-    Touched,
-    /// Someone has had it open for writing and has set its time, as `touch` does. Only its contents tell whether it was written to.
-    Opened,
+    /// It has been open for writing, and has a new change time, as after `touch`. Only its contents tell whether it was written to.
+    Doubted,
+    /// Even if it has its hash again, a copy may have been filled from it meanwhile.
     Written,
 }
 
 impl History {
+    fn since(then: Stamp) -> Self {
+        Self { then, events: ReadFlags::empty() }
+    }
+
     fn change(self, now: Stamp) -> Change {
-        let may_be_touched =
-            now.bytes == self.then.bytes && self.events.contains(ReadFlags::ATTRIB);
         if self.events.intersects(ReadFlags::MODIFY | ReadFlags::QUEUE_OVERFLOW)
-            || now != self.then && !may_be_touched
+            || now.bytes != self.then.bytes
+            || now.modified != self.then.modified && !self.events.contains(ReadFlags::ATTRIB)
         {
             Change::Written
-        } else if now == self.then {
-            // Any write sets the time. libvirt opens a base for writing whenever a domain on it stops.
-            Change::None
-        } else if self.events.contains(ReadFlags::CLOSE_WRITE) {
-            Change::Opened
+        } else if now != self.then && self.events.contains(ReadFlags::CLOSE_WRITE) {
+            Change::Doubted
         } else {
-            Change::Touched
+            Change::None
         }
     }
 }
 
 impl Stamp {
     fn of(storage: &Storage, file: Handle) -> io::Result<Self> {
-        let Stat { bytes, modified, .. } = storage.cached_stat(file)?;
-        Ok(Self { bytes, modified })
+        let Stat { bytes, modified, changed, .. } = storage.cached_stat(file)?;
+        Ok(Self { bytes, modified, changed })
     }
 }
 
@@ -104,14 +118,18 @@ impl Hashed {
         let (file, stat) = find_image(&storage, path)?;
         let locks = lock(&storage, file)?;
         let watch = if_supported(storage.watch(file))?;
-        let history = History { then: Stamp::of(&storage, file)?, events: ReadFlags::empty() };
-        let (sha256, history) = (sha256(&storage, file)?, history.into());
-        Ok(Self { path: path.into(), storage, file, stat, locks, watch, sha256, history })
+        let then = Stamp::of(&storage, file)?;
+        let (sha256, history) = (sha256(&storage, file)?, History::since(then).into());
+        let watched = Arc::new(Watched { storage, file, watch, sha256, history });
+        let weak = Arc::downgrade(&watched);
+        decant_threads::spawn("watch-hashed", move || keep_settling(&weak))
+            .map_err(io::Error::other)?;
+        Ok(Self { path: path.into(), stat, modified: then.modified, locks, watched })
     }
 
     /// The SHA-256 of the whole file, in hexadecimal.
     pub fn sha256(&self) -> &str {
-        &self.sha256
+        &self.watched.sha256
     }
 
     /// The file that was hashed.
@@ -122,58 +140,59 @@ impl Hashed {
     /// Leaves the locks with a process that outlives the agent, until the QEMU with that `pid` has
     /// taken its own or has ended. A QEMU that waits for a guest forbids nothing yet.
     pub fn hold_for(&self, pid: i32) -> io::Result<()> {
-        self.locks.map_or(Ok(()), |locks| self.storage.keep(locks, pid))
+        self.locks.map_or(Ok(()), |locks| self.watched.storage.keep(locks, pid))
     }
 
-    /// Fails unless the file still has its hash. It reads the file again if anything is in doubt.
+    /// Before anything is copied: fails unless the file has its hash. It reads the file again if anything is in doubt.
     pub fn confirm(&self) -> Result<(), String> {
+        let Watched { storage, file, sha256: hash, history, .. } = &*self.watched;
         let has_its_hash = || {
-            let mut history = self.history.lock();
+            let mut history = history.lock();
             // First, so that what is seen next holds for this seal too.
-            let seal = Seal::of(&self.storage, self.file)?;
-            let (change, now) = self.look(&mut history)?;
-            let is_sure = change == Change::None && self.watch.is_some();
-            if !is_sure && sha256(&self.storage, self.file)? != self.sha256 {
+            let seal = Seal::of(storage, *file)?;
+            let (change, now) = self.watched.look(&mut history)?;
+            // On a network file system, another host's write can hide behind a label.
+            let is_sure = change == Change::None
+                && (seal.is_some()
+                    || now.modified == self.modified && !self.watched.may_have_unseen_writer()?);
+            if !is_sure && sha256(storage, *file)? != *hash {
                 return Ok(false);
             }
             // libvirt has labelled the file since, which would have the next move read it again.
-            seal.filter(|_| is_sure).inspect(|&seal| remember(seal, &self.sha256));
-            *history = History { then: now, events: ReadFlags::empty() };
+            seal.filter(|_| is_sure).inspect(|&seal| remember(seal, hash));
+            *history = History::since(now);
             Ok(true)
         };
         self.explain(has_its_hash())
     }
 
+    /// Before the pause: as [`Self::check`], but waits until the `deadline` for a large file to be read again.
+    pub fn check_by(&self, deadline: Instant) -> Result<(), String> {
+        while matches!(self.watched.settle(), Ok(Change::Doubted))
+            && self.stat.bytes > MAX_BYTES_IN_PAUSE
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        self.check()
+    }
+
     /// Fails if the file may have been written to. It reads only a small file, and only if that is in doubt, so
     /// a paused guest can wait for it.
     pub fn check(&self) -> Result<(), String> {
-        let is_unchanged = || match self.look(&mut self.history.lock())? {
-            (Change::None | Change::Touched, _) => Ok(true),
-            (Change::Written, _) => Ok(false),
-            (Change::Opened, now) if now.bytes <= MAX_BYTES_IN_PAUSE => {
-                Ok(sha256(&self.storage, self.file)? == self.sha256)
+        let Watched { storage, file, sha256: hash, .. } = &*self.watched;
+        let is_unchanged = || match self.watched.settle()? {
+            Change::None => Ok(true),
+            Change::Written => Ok(false),
+            Change::Doubted if self.stat.bytes <= MAX_BYTES_IN_PAUSE => {
+                Ok(sha256(storage, *file)? == *hash)
             }
-            (Change::Opened, _) => Err(io::Error::other(
-                "someone opened it for writing after it had been compared; try again",
+            Change::Doubted => Err(io::Error::other(
+                "someone has just had it open for writing, and it is yet to be compared anew; try \
+                 again",
             )),
         };
         self.explain(is_unchanged())
-    }
-
-    /// The kernel sets a file's time before it tells of that, so the time is read first.
-    fn look(&self, history: &mut History) -> io::Result<(Change, Stamp)> {
-        let now = Stamp::of(&self.storage, self.file)?;
-        // Before the events, in which a writer shows only once it has closed the file.
-        if now != history.then
-            && !self.storage.is_on_network(&self.stat)?
-            && self.storage.may_have_writer(self.file)?
-        {
-            history.events |= ReadFlags::CLOSE_WRITE;
-        }
-        if let Some(watch) = self.watch {
-            history.events |= self.storage.events(watch)?;
-        }
-        Ok((history.change(now), now))
     }
 
     fn explain(&self, is_unchanged: io::Result<bool>) -> Result<(), String> {
@@ -186,6 +205,58 @@ impl Hashed {
             )),
             Err(error) => Err(format!("cannot use `{path}`: {error}")),
         }
+    }
+}
+
+impl Watched {
+    /// Ends a doubt if the file has been read again, and has that begun otherwise. It waits for no reading.
+    fn settle(&self) -> io::Result<Change> {
+        let mut history = self.history.lock();
+        let (mut change, now) = self.look(&mut history)?;
+        if change == Change::Doubted {
+            match sha256_if_ready(&self.storage, self.file)? {
+                Some(hash) if hash == self.sha256 => change = Change::None,
+                Some(_) => {
+                    history.events |= ReadFlags::MODIFY;
+                    change = Change::Written;
+                }
+                None => {}
+            }
+        }
+        // An open and a label that are far apart make no doubt. But the events may be those of a later stamp.
+        if change == Change::None && Stamp::of(&self.storage, self.file)? == now {
+            *history = History::since(now);
+        }
+        Ok(change)
+    }
+
+    /// The kernel sets a file's time before it tells of that, so the time is read first.
+    fn look(&self, history: &mut History) -> io::Result<(Change, Stamp)> {
+        let now = Stamp::of(&self.storage, self.file)?;
+        // Before the events, in which a writer shows only once it has closed the file.
+        if now != history.then && self.may_have_unseen_writer()? {
+            history.events |= ReadFlags::CLOSE_WRITE;
+        }
+        if let Some(watch) = self.watch {
+            history.events |= self.storage.events(watch)?;
+        }
+        Ok((history.change(now), now))
+    }
+
+    fn may_have_unseen_writer(&self) -> io::Result<bool> {
+        let Self { storage, file, watch, .. } = self;
+        Ok(watch.is_none()
+            || !storage.is_on_network(&storage.cached_stat(*file)?)?
+                && storage.may_have_writer(*file)?)
+    }
+}
+
+/// A destination is not told when the pause is near, so no doubt is left until then. The move's own checks report errors.
+fn keep_settling(watched: &Weak<Watched>) {
+    loop {
+        std::thread::sleep(LOOK_INTERVAL);
+        let Some(watched) = watched.upgrade() else { return };
+        _ = watched.settle();
     }
 }
 
@@ -286,32 +357,56 @@ mod tests {
     }
 
     #[test]
-    fn a_write_through_a_mapping_is_noticed_behind_a_touch() {
-        for is_still_open in [false, true] {
+    fn a_write_through_a_mapping_is_noticed_whatever_time_its_writer_sets() {
+        for (is_still_open, times) in
+            [false, true].into_iter().flat_map(|it| [(it, "None"), (it, "(1, 1)")])
+        {
             let base = base().into_temp_path();
             let hashed = Hashed::read(&base).unwrap();
             let open =
                 is_still_open.then(|| File::options().read(true).write(true).open(&base).unwrap());
-            let script = "import mmap, os, sys\nfile = os.dup(0) if sys.argv[2] == 'true' else os.open(sys.argv[1], os.O_RDWR)\n\
-                          mmap.mmap(file, 0)[0] = 1\nos.utime(sys.argv[1])";
+            let script = format!(
+                "import mmap, os, sys\nfile = os.dup(0) if sys.argv[2] == 'true' else os.open(sys.argv[1], os.O_RDWR)\n\
+                 mmap.mmap(file, 0)[0] = 1\nos.utime(sys.argv[1], {times})"
+            );
             let mut python = Command::new("python3");
-            python.args(["-c", script]).arg(&base).arg(is_still_open.to_string());
+            python.args(["-c", &script]).arg(&base).arg(is_still_open.to_string());
             python.stdin(
                 open.as_ref().map_or(Stdio::null(), |open| open.try_clone().unwrap().into()),
             );
             assert!(python.status().unwrap().success());
             assert!(hashed.check().unwrap_err().contains("was written to"));
+            assert!(hashed.confirm().is_err());
+            assert_ne!(Hashed::read(&base).unwrap().sha256(), hashed.sha256());
         }
     }
 
     #[test]
+    fn a_large_file_that_was_touched_is_read_again_unasked() {
+        let base = base();
+        base.as_file().set_len(MAX_BYTES_IN_PAUSE + 1).unwrap();
+        let base = base.into_temp_path();
+        let hashed = Hashed::read(&base).unwrap();
+        assert!(Command::new("touch").arg(&base).status().unwrap().success());
+        let touched = Stamp::of(&hashed.watched.storage, hashed.watched.file).unwrap();
+        let is_settled = |_| {
+            std::thread::sleep(LOOK_INTERVAL);
+            hashed.watched.history.lock().then == touched
+        };
+        assert!((0..1000).any(is_settled));
+        hashed.check().unwrap();
+    }
+
+    #[test]
     fn a_new_time_with_no_event_is_a_write() {
-        let then = Stamp { bytes: 1, modified: 1 };
+        let then = Stamp { bytes: 1, modified: 1, changed: 1 };
         let change = |events, now| History { then, events }.change(now);
         let (later, longer) = (Stamp { modified: 2, ..then }, Stamp { bytes: 2, ..then });
         assert_eq!(change(ReadFlags::empty(), later), Change::Written);
-        assert_eq!(change(ReadFlags::ATTRIB, later), Change::Touched);
+        assert_eq!(change(ReadFlags::ATTRIB, later), Change::None);
         assert_eq!(change(ReadFlags::ATTRIB, longer), Change::Written);
         assert_eq!(change(ReadFlags::ATTRIB, then), Change::None);
+        assert_eq!(change(ReadFlags::CLOSE_WRITE, then), Change::None);
+        assert_eq!(change(ReadFlags::CLOSE_WRITE, Stamp { changed: 2, ..then }), Change::Doubted);
     }
 }

@@ -75,6 +75,13 @@ pub fn hash_ahead(storage: &Storage, path: &Path) -> io::Result<bool> {
     }
 }
 
+/// The hash of a file, if that needs no wait. Otherwise a reading begins, if its result could be kept.
+pub(super) fn sha256_if_ready(storage: &Storage, file: Handle) -> io::Result<Option<String>> {
+    let Some(seal) = Seal::of(storage, file)? else { return Ok(None) };
+    let outcome = find_or_start(storage, file, Some(seal))?.outcome.lock().clone();
+    outcome.transpose().map_err(io::Error::other)
+}
+
 /// Notes that a file had this hash when it had that seal.
 pub(super) fn remember(seal: Seal, sha256: &str) {
     let outcome = Some(Ok(sha256.into())).into();
