@@ -1,6 +1,6 @@
 #!/bin/bash
 # mount-on-the-destination.sh inner|stale|control: `inner`: only b has a mount within the guest's virtiofs share. `stale`: the share is read-only, and b has not mounted it,
-# but has an old copy below the mount point. The move must be refused. In the control both hosts have the same.
+# but has an old copy below the mount point. The move must be refused. In the control both hosts have the same mount there, and it must move.
 # shellcheck disable=SC1091,SC2015,SC2016,SC2034,SC2086
 export TRUST=1
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
@@ -10,8 +10,13 @@ host a; host b
 case $1 in
 inner) on b mount -n --bind $W/other /srv/vms/files/data ;;
 stale) on a mount -n -o bind,ro $W/shared/files /srv/vms/files; on b mount -n --bind $W/other /srv/vms/files ;;
+control) for h in a b; do on $h mount -n --bind $W/other /srv/vms/files/data; done ;;
 esac
 boot a web "<filesystem type='mount'><driver type='virtiofs'/><binary path='$W/bin/virtiofsd'><sandbox mode='chroot'/></binary><source dir='/srv/vms/files'/><target dir='files'/></filesystem>" "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
 served() { local p; for p in /proc/[0-9]*; do [ "$(cat $p/comm 2>/dev/null)" != virtiofsd ] || [ ! $p/ns/uts -ef /proc/${INIT[$1]}/ns/uts ] || cat $p/root/data/db 2>/dev/null; done | head -n 1; }
-before=$(served a); fleet a b; migrate web b; runs b web || fine "it is refused"
+before=$(served a); fleet a b; migrate web b
+if ! runs b web; then
+    [ $1 != control ] || bug "the same mounts are refused: $(cat $W/outcome)"
+    runs a web && grep -q /srv/vms/files $W/outcome || fail "the move"; fine "it is refused"
+fi
 [ "$before" = "$(served b)" ] || bug "the guest's virtiofsd served '$before' for data/db on a, and serves '$(served b)' on b"; fine "it serves '$before'"

@@ -52,6 +52,10 @@ fn check(
     let disks = DomainXml::parse(xml).map_err(failed)?.disks();
     check_takes_copies(libvirt, &disks, &local.copied).map_err(failed)?;
     backends::check_uncached(&DomainXml::parse(xml).map_err(failed)?).map_err(failed)?;
+    for xml in definition.iter().chain([xml]) {
+        let xml = DomainXml::parse(xml).map_err(failed)?;
+        libvirt.check_mounts_in_shares(&xml, &local.unopened).map_err(failed)?;
+    }
     definition::check_no_managed_save(domain).map_err(failed)?;
     stream.iter().try_for_each(|it| check_for_bitmaps(&it.images_with_bitmaps)).map_err(failed)?;
     if let Some(xml) = definition {

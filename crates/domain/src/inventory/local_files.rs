@@ -31,6 +31,8 @@ pub struct LocalFiles {
     pub(crate) proven: Vec<PathBuf>,
     /// The optional media that it lacks.
     pub(crate) ejected: Vec<PathBuf>,
+    /// The proven files that no QEMU opens, such as a share's markers, and the IDs of their mounts.
+    pub(crate) unopened: Vec<(PathBuf, u64)>,
 }
 
 impl LocalFiles {
@@ -176,6 +178,7 @@ mod tests {
         let host = Libvirt { local_directories: vec!["/local".into()], ..Libvirt::default() };
         let files = LocalFiles {
             ejected: Vec::new(),
+            unopened: Vec::new(),
             chooser: Chooser::Decant,
             copied: vec![("/local/copy".into(), false)],
             proven: vec!["/local/base".into()],

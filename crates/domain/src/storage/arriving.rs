@@ -207,7 +207,7 @@ impl Libvirt {
         (chooser, purpose): (Chooser, Purpose),
     ) -> Result<Checked, DiskError> {
         let (mut proven, mut copied) = (Vec::new(), Vec::new());
-        let (mut awaited, mut ejected) = (Vec::new(), Vec::new());
+        let (mut awaited, mut ejected, mut unopened) = (Vec::new(), Vec::new(), Vec::new());
         for image @ Image { expected, .. } in images {
             if let Expected::Served(served) = expected {
                 self.verify_served(served)?;
@@ -227,7 +227,8 @@ impl Libvirt {
             } else if image.only_defined {
                 // No QEMU opens it in this move, so nothing later may expect to find it open.
                 let proof = verify(storage, &path, expected, &self.vouched_directories);
-                proof.map_err(|why| super::shares::explain(image, &why))?;
+                let file = proof.map_err(|why| super::shares::explain(image, &why))?;
+                unopened.push((path, file.mount));
             } else {
                 proven.push(self.prove(
                     storage,
@@ -286,6 +287,7 @@ impl Libvirt {
         let local = LocalFiles {
             chooser,
             ejected,
+            unopened,
             copied: targets
                 .iter()
                 .map(|it| (it.wanted.path.clone(), it.wanted.format == "qcow2"))

@@ -6,13 +6,13 @@
 
 use std::collections::BTreeSet;
 use std::collections::VecDeque;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use decant_api::disks::{Expected, Image, marker_path};
 use decant_libvirt::DomainXml;
 use decant_vmm::disks::{Marks, is_within};
+use decant_vmm::storage::Storage;
 use rustix::fs::FileType;
 
 use super::marking::Marked;
@@ -62,6 +62,29 @@ impl Libvirt {
         }
         Ok(marked)
     }
+
+    /// On a destination: fails if a share has a mount in it that has passed no proof, which the guest would see
+    /// in place of its files. `proofs` has the path of each image that passed, and the ID of its mount.
+    pub(crate) fn check_mounts_in_shares(
+        &self,
+        xml: &DomainXml<'_>,
+        proofs: &[(PathBuf, u64)],
+    ) -> Result<(), String> {
+        // A source that vouches for a share sends no proof of it.
+        let has_proofs = |share: &&str| proofs.iter().any(|(path, _)| path.starts_with(share));
+        for share in xml.served_directories().filter(|it| !self.is_vouched(it)).filter(has_proofs) {
+            let unproven = unproven_mount(share.as_ref(), proofs)
+                .map_err(|error| format!("cannot inspect its share `{share}`: {error}"))?;
+            if let Some(point) = unproven {
+                return Err(format!(
+                    "`{}` is a mount within the guest's virtiofs share here, and none on its source; \
+                     give both hosts the same mounts there",
+                    point.display()
+                ));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// On a destination: words the failed proof of an image that its QEMU is not expected to open.
@@ -80,6 +103,22 @@ pub(crate) fn explain(image: &Image, why: &str) -> String {
     }
 }
 
+fn unproven_mount(share: &Path, proofs: &[(PathBuf, u64)]) -> io::Result<Option<PathBuf>> {
+    let storage = Storage::spawn()?;
+    let real = storage.real_path(storage.find(share)?)?;
+    for point in with_mounts_below(&real, &mounts_of("self")?) {
+        // A later mount may hide one, whose path then leads into that, or nowhere.
+        let mount = match storage.find(&point) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            found => storage.cached_stat(found?)?.mount,
+        };
+        if !proofs.iter().any(|(path, proven)| *proven == mount && path.starts_with(share)) {
+            return Ok(Some(point));
+        }
+    }
+    Ok(None)
+}
+
 fn variables_of(xml: &DomainXml<'_>) -> BTreeSet<PathBuf> {
     let flash = xml.writable_flash().into_iter().filter_map(|chip| chip.path);
     flash.chain(xml.variable_store()).collect()
@@ -93,23 +132,26 @@ fn unopened(path: PathBuf, there: PathBuf, expected: Expected) -> Marked {
 /// What a destination must find for each mount of a share, by its path in that share.
 fn mark_share(marks: &Marks, share: &Path) -> io::Result<Vec<(PathBuf, Expected)>> {
     let real = marks.storage.real_path(marks.storage.find(share)?)?;
-    let mark = |mount: PathBuf| {
-        let (path, expected) = mark_mount(marks, &mount)?;
+    let mounts = with_mounts_below(&real, &mounts_of("self")?);
+    let mark = |mount: &PathBuf| {
+        let (path, expected) = mark_mount(marks, mount, &mounts)?;
         Ok((path.strip_prefix(&real).map_err(io::Error::other)?.into(), expected))
     };
-    with_mounts_below(&real, &mounts_of("self")?).into_iter().map(mark).collect()
+    mounts.iter().map(mark).collect()
 }
 
-/// The regular file nearest to the top of a mount, among its first entries. Other mounts below it do not count.
-fn first_file(mount: &Path) -> io::Result<Option<PathBuf>> {
-    let device = fs::metadata(mount)?.dev();
+/// The regular file nearest to the top of a mount, among its first entries. The other `mounts` do not count.
+fn first_file(mount: &Path, mounts: &[PathBuf]) -> io::Result<Option<PathBuf>> {
     let mut entries = VecDeque::from_iter(fs::read_dir(mount)?.flatten().take(MAX_ENTRIES));
     let mut room = MAX_ENTRIES - entries.len();
     while let Some(entry) = entries.pop_front() {
+        if mounts.contains(&entry.path()) {
+            continue;
+        }
         let Ok(metadata) = entry.metadata() else { continue };
         if metadata.is_file() {
             return Ok(Some(entry.path()));
-        } else if metadata.is_dir() && metadata.dev() == device {
+        } else if metadata.is_dir() {
             let below = fs::read_dir(entry.path()).into_iter().flatten().flatten();
             entries.extend(below.take(room).inspect(|_| room -= 1));
         }
@@ -118,7 +160,7 @@ fn first_file(mount: &Path) -> io::Result<Option<PathBuf>> {
 }
 
 /// Where no marker can be made, one of the files stands for its directory, and is proven as a disk is.
-fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
+fn mark_mount(marks: &Marks, mount: &Path, mounts: &[PathBuf]) -> io::Result<(PathBuf, Expected)> {
     let (storage, marker) = (&marks.storage, rand::random());
     let (directory, path) = (storage.find(mount)?, marker_path(&mount.join("file"), marker));
     let file = match storage.stat(directory)?.kind {
@@ -128,7 +170,7 @@ fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
                 return Ok((path, Expected::Marked { name, marker, lock: None, bytes: Some(0) }));
             }
             Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
-            Err(_) => first_file(mount)?,
+            Err(_) => first_file(mount, mounts)?,
         },
         _ => Some(mount.into()),
     };
@@ -140,4 +182,20 @@ fn mark_mount(marks: &Marks, mount: &Path) -> io::Result<(PathBuf, Expected)> {
             mount.display()
         ))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_file_of_another_mount_stands_for_a_share_even_on_the_same_device() {
+        let share = tempfile::tempdir().unwrap();
+        let path = |name| share.path().join(name);
+        for file in ["bound file", "bound/file", "own/deep/file"].map(path) {
+            fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, "")).unwrap();
+        }
+        let mounts = ["", "bound", "bound file"].map(path);
+        assert_eq!(first_file(share.path(), &mounts).unwrap(), Some(path("own/deep/file")));
+    }
 }
