@@ -4,8 +4,13 @@
 
 **Found by** an outside test of pages.
 
-**Cause,** as read. Such RAM is a file in the common tmpfs, which the remnant keeps open. `evict_remnants` looks only at `capacity_mib` and `memory_dir`, and `receive_domain` counts no remnant against that tmpfs.
+**Cause.** Such RAM is a file in the common tmpfs, which the remnant keeps open. `evict_remnants` looked only at `capacity_mib` and `memory_dir`, and `receive_domain` counts no remnant against that tmpfs.
 
-**Open.** No fix has been tried yet. Remnants are also evicted only as a VM is added, and not as one grows. That was not run.
+**Fix.** Remnants may take only what the domains' bookings leave of that tmpfs too. Two more ways to the same harm were found by reading, and have no test:
 
-**Test.** `libvirt/remnant-takes-booked-room.sh` is expected to fail.
+- Remnants were evicted only as a VM was added. They now are at each change of the host's state, as when a domain grows.
+- A remnant counts as part of its own VM's booking when that arrives again, but QEMU's stream takes none over. Such an arrival now frees it.
+
+**Cost.** A remnant in a memfd counts against that tmpfs too, as its domain does, and so may be freed needlessly.
+
+**Test.** `libvirt/remnant-takes-booked-room.sh`.

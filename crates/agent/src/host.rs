@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use tokio::sync::watch;
 
 use crate::domains::DomainMove;
-use crate::files::{Files, VmDir};
+use crate::files::{Files, VmDir, size_mib};
 use crate::inventory::{CopyState, Entry, Inventory, RequestError, footprint_mib};
 use crate::moving::Moving;
 use crate::sampler::Memory;
@@ -28,6 +28,8 @@ pub struct HostState {
     pub inventory: Inventory,
     pub engine: Arc<Engine>,
     pub files: Files,
+    /// The tmpfs in which libvirt's domains have their RAM files.
+    pub domains_tmpfs: Option<PathBuf>,
     /// False while libvirt may have domains that have no entry.
     knows_domains: bool,
     /// The runtime of each of the inventory's entries, by VM name.
@@ -62,6 +64,7 @@ impl HostState {
             inventory,
             engine: Arc::new(engine),
             files,
+            domains_tmpfs: None,
             knows_domains: true,
             runtimes,
             freeing,
@@ -83,7 +86,14 @@ impl HostState {
     /// Failed attempts' pages may take only the room that no VM has booked. Those of a VM that is arriving
     /// again are part of its booking.
     fn evict_remnants(&self) {
-        let room_mib = self.inventory.free_mib().min(self.space_mib().unwrap_or(0));
+        if !self.engine.has_remnants() {
+            return;
+        }
+        let tmpfs_mib = self.domains_tmpfs.as_deref().and_then(|tmpfs| size_mib(tmpfs).ok());
+        let beside_domains = |size_mib: u64| size_mib.saturating_sub(self.inventory.domains_mib());
+        let room_mib = (self.inventory.free_mib())
+            .min(self.space_mib().unwrap_or(0))
+            .min(tmpfs_mib.map_or(u64::MAX, beside_domains));
         let is_arriving = |name: &str| {
             self.inventory.entries.get(name).is_some_and(|it| it.state == CopyState::Incoming)
         };
@@ -235,7 +245,7 @@ impl HostState {
         });
     }
 
-    /// Updates each entry from its migration, and notices VMMs that have exited.
+    /// Updates each entry from its migration, notices VMMs that have exited, and frees the room that is booked.
     pub fn refresh(&mut self) {
         let updates: Vec<_> = (self.runtimes.iter())
             .filter_map(|(name, runtime)| match (&runtime.moving, &runtime.vmm) {
@@ -252,6 +262,8 @@ impl HostState {
                 None => self.discard(&name),
             }
         }
+        // A domain may have grown, or a move have left a remnant in room that another has booked meanwhile.
+        self.evict_remnants();
     }
 
     /// The directory of each VMM.

@@ -188,7 +188,8 @@ pub async fn run(
     }
     let records = files.former_moves();
     let former_moves = FormerMoves::load(&records).map_err(files::unusable(&records))?;
-    let host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
+    let mut host = recovery::recover(&config, files, engine, &former_moves, changes.clone())?;
+    host.domains_tmpfs = config.vmm.libvirt.as_ref().map(|it| it.memory_backing_dir.clone());
     tracing::info!(host = config.name, address = %config.listen, "the agent is up");
 
     if config.vmm.libvirt.as_ref().is_some_and(|it| it.has_lock_manager()) {

@@ -118,6 +118,10 @@ impl Remnants {
         free(self.kept.take_all(|remnant| remnant.owner.name == name));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.kept.sum(|_| 1) == 0
+    }
+
     /// Whether any is of the VM of this name.
     pub fn has(&self, name: &str) -> bool {
         self.kept.sum(|remnant| u64::from(remnant.owner.name == name)) > 0

@@ -55,7 +55,11 @@ pub fn start(
         .timed_by_controller(attempt.timed_by_controller);
     let machine = Arc::new(Machine::new(destination.carried_by(guest.carrier())));
     let (stage, record) = match guest.carrier() {
-        Carrier::Qemu => (None, Record::of_stream(attempt, None, guest.vmm.stream_connections())),
+        Carrier::Qemu => {
+            // The stream takes no remnant over, which would lie in the VM's room beside its new RAM.
+            host.remnants.forget(&attempt.vm.name);
+            (None, Record::of_stream(attempt, None, guest.vmm.stream_connections()))
+        }
         Carrier::Engine => {
             let mut memory = GuestMemory::create(&guest)?;
             memory.inheritance = host.remnants.inherit(&attempt, guest.regions(), &memory.ram);
