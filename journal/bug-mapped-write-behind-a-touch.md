@@ -19,6 +19,6 @@ Both together are a doubt, which a new reading settles while the guest runs. Mov
 
 **What is left (XD4).** A doubt about over 128 MiB that is not settled by the pause fails the move, and the guest stays. The source puts the pause off for up to 8 s. The destination is not told that a pause is near, and has no message by which to put it off.
 
-**Not covered.** The kernel sets no time for a write to a mapped page that is already writable. So a program that had written to a base by a mapping just before its hash, and goes on doing so after Prepare, is not seen.
+**A wrong guess.** A write to a mapped page that is already writable sets no time at all. So a file that has a writer as it is hashed stays in doubt until it has been read with none.
 
 **Test.** `disks/base-opened-in-a-move.sh` with `touch` and `map`, on each host, and the tests of `vmm/src/disks/hashed.rs`.

@@ -78,6 +78,15 @@ impl History {
         Self { then, events: ReadFlags::empty() }
     }
 
+    /// For a file that is about to be read. A write to a mapped page that is already writable sets no time, so
+    /// the doubt about a file that has a writer lasts until it has been read with none.
+    fn begin(storage: &Storage, file: Handle, now: Stamp) -> io::Result<Self> {
+        Ok(match has_local_writer(storage, file)? {
+            true => Self { then: Stamp { changed: 0, ..now }, events: ReadFlags::CLOSE_WRITE },
+            false => Self::since(now),
+        })
+    }
+
     fn change(self, now: Stamp) -> Change {
         if self.events.intersects(ReadFlags::MODIFY | ReadFlags::QUEUE_OVERFLOW)
             || now.bytes != self.then.bytes
@@ -94,8 +103,9 @@ impl History {
 
 impl Stamp {
     fn of(storage: &Storage, file: Handle) -> io::Result<Self> {
-        let Stat { bytes, modified, changed, .. } = storage.cached_stat(file)?;
-        Ok(Self { bytes, modified, changed })
+        let stat @ Stat { bytes, modified, changed, .. } = storage.cached_stat(file)?;
+        // A device's node tells nothing of its contents.
+        Ok(Self { bytes, modified, changed: if stat.is_device() { 0 } else { changed } })
     }
 }
 
@@ -119,7 +129,8 @@ impl Hashed {
         let locks = lock(&storage, file)?;
         let watch = if_supported(storage.watch(file))?;
         let then = Stamp::of(&storage, file)?;
-        let (sha256, history) = (sha256(&storage, file)?, History::since(then).into());
+        let history = History::begin(&storage, file, then)?.into();
+        let sha256 = sha256(&storage, file)?;
         let watched = Arc::new(Watched { storage, file, watch, sha256, history });
         let weak = Arc::downgrade(&watched);
         decant_threads::spawn("watch-hashed", move || keep_settling(&weak))
@@ -152,15 +163,15 @@ impl Hashed {
             let seal = Seal::of(storage, *file)?;
             let (change, now) = self.watched.look(&mut history)?;
             // On a network file system, another host's write can hide behind a label.
-            let is_sure = change == Change::None
-                && (seal.is_some()
-                    || now.modified == self.modified && !self.watched.may_have_unseen_writer()?);
+            let is_sure =
+                change == Change::None && (seal.is_some() || now.modified == self.modified);
+            let next = History::begin(storage, *file, now)?;
             if !is_sure && sha256(storage, *file)? != *hash {
                 return Ok(false);
             }
             // libvirt has labelled the file since, which would have the next move read it again.
             seal.filter(|_| is_sure).inspect(|&seal| remember(seal, hash));
-            *history = History::since(now);
+            *history = next;
             Ok(true)
         };
         self.explain(has_its_hash())
@@ -234,7 +245,9 @@ impl Watched {
     fn look(&self, history: &mut History) -> io::Result<(Change, Stamp)> {
         let now = Stamp::of(&self.storage, self.file)?;
         // Before the events, in which a writer shows only once it has closed the file.
-        if now != history.then && self.may_have_unseen_writer()? {
+        if now != history.then
+            && (self.watch.is_none() || has_local_writer(&self.storage, self.file)?)
+        {
             history.events |= ReadFlags::CLOSE_WRITE;
         }
         if let Some(watch) = self.watch {
@@ -242,13 +255,11 @@ impl Watched {
         }
         Ok((history.change(now), now))
     }
+}
 
-    fn may_have_unseen_writer(&self) -> io::Result<bool> {
-        let Self { storage, file, watch, .. } = self;
-        Ok(watch.is_none()
-            || !storage.is_on_network(&storage.cached_stat(*file)?)?
-                && storage.may_have_writer(*file)?)
-    }
+/// A network file system does not tell.
+fn has_local_writer(storage: &Storage, file: Handle) -> io::Result<bool> {
+    Ok(!storage.is_on_network(&storage.cached_stat(file)?)? && storage.may_have_writer(file)?)
 }
 
 /// A destination is not told when the pause is near, so no doubt is left until then. The move's own checks report errors.
@@ -379,6 +390,21 @@ mod tests {
             assert!(hashed.confirm().is_err());
             assert_ne!(Hashed::read(&base).unwrap().sha256(), hashed.sha256());
         }
+    }
+
+    #[test]
+    fn a_write_to_a_page_that_was_mapped_before_the_hash_is_noticed() {
+        let base = base().into_temp_path();
+        let script = "import mmap, os, sys\npage = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)\n\
+                      page[0] = 1\nprint(flush=True)\nsys.stdin.read()\npage[0] = 2";
+        let mut python = Command::new("python3");
+        python.args(["-c", script]).arg(&base).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut writer = python.spawn().unwrap();
+        BufReader::new(writer.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        let hashed = Hashed::read(&base).unwrap();
+        hashed.confirm().unwrap();
+        assert!(writer.wait().unwrap().success());
+        assert!(hashed.check().unwrap_err().contains("was written to"));
     }
 
     #[test]
