@@ -15,7 +15,9 @@ throttle a 50mbit; hold web SetUp; hold web BeforePause
 decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
 held web SetUp
 [ "$CONTROL" ] || : >"$base"
-release web SetUp; held web BeforePause
+release web SetUp
+# If the move's watch began before the base was cut short, the move may have failed by now.
+await 120 eval "[ -e '$DECANT_HOLDS/web.BeforePause.reached' ] || ! kill -0 $move" || fail "the move stands still"
 if [ "$CONTROL" ]; then touch "$base"; else cat "$W/base" >"$base"; fi
 before=$(ask a web c); [[ $before = "wrong 0 "* ]] || fail "the guest on a: $before"
 release web BeforePause; wait $move; tail -n 2 "$W/outcome"
