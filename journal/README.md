@@ -725,7 +725,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A lost guest started with the template's UEFI variables](bug-lost-guest-starts-on-template-variables.md).
 - [`vm resolve --resume` dropped writes that the destination could have told of](bug-resume-drops-the-destinations-writes.md).
 - [A move was `completed`, and its guest had never run](bug-completed-guest-never-ran.md).
-- [R7-TC2](bug-old-disk-autostarts-a-guest.md). A host on an old disk autostarts a guest that has left it.
+- [R7-TC2](bug-old-disk-autostarts-a-guest.md). A host on an old disk autostarted a guest that had left it.
 - [R7-PG9](bug-remnant-takes-booked-room.md). A failed move's remnant takes another guest's room.
 - [R7-DR10](bug-rollout-goes-on-after-a-crash.md). A rollout goes on after a patched host has crashed.
 - [R7-TL1, R7-TL2, R7-TL3](bug-ceph-snapshot-freezes-the-guest.md). The snapshot that identifies an RBD image freezes its guest.

@@ -12,4 +12,11 @@
 
 **Test.** `owner/lease.sh`, and the simulator's promise `Leased`.
 
-**Still open.** If QEMU's own stream fails in its pause, QEMU resumes the guest by itself, without the leases. decant takes them again at once, or when its agent and libvirtd are back. No command keeps QEMU from that resume.
+**Still open.** If QEMU's own stream fails in its pause, QEMU resumes the guest by itself, without the leases. decant takes them again at once, or when its agent and libvirtd are back. No command keeps QEMU from that resume. `owner/lease-in-a-stream.sh` is expected to fail.
+
+| considered, by QEMU's and libvirt's sources | verdict |
+| --- | --- |
+| `pause-before-switchover`, and a `stop` there | QEMU has noted by then that the guest ran. |
+| A downtime limit of 0, and a suspend of decant's own | QEMU still stops a guest that has no dirty page left. |
+| The agent takes each lease as libvirt gives it up | Two cannot hold it at once, so there is a gap, and the agent is what dies. |
+| Refuse QEMU's stream on a host with a `lock_manager` | It is sound, but such a host could never be drained of a domain that the engine cannot carry, nor at all with `migrate_tls_force`. |

@@ -12,4 +12,17 @@
 
 **Test.** `owner/lost-keys.sh` and `owner/kept-definition.sh`.
 
-**Still open.** State that 0.4.0 has renamed stays inside the directory, and so does any whose directory is a mount. If libvirt gives up an incoming migration between its hooks `migrate` and `prepare`, one start within two minutes runs for a moment before the hook ends it.
+**Still open.** State that 0.4.0 has renamed stays inside the directory, and so does any whose directory is a mount.
+
+## A migration that was announced in vain
+
+If libvirt gave up an incoming migration between its hooks `migrate` and `prepare`, one start within two minutes passed for it, and ran for a moment before the hook ended it.
+
+| what tells the migration's `prepare` from another start's | verdict |
+| --- | --- |
+| A shorter time, or the same thread of libvirtd's | Each only makes it rarer. |
+| The start blocker, raised at `migrate` | It does not bar `virsh create`, and stays if libvirt gives up. |
+| **A random ticket in the XML** | Taken. `migrate` is the one hook that may rewrite that, and `prepare` is shown the result. |
+
+The cost is an element in the running domain's `<metadata>`, only for a guest that comes back to a host which bars it. The proxy takes it out of a caller's definition, but an offline migration leaves it in.
+The test is `owner/announced-in-vain.sh`, under libvirt 9.0, 11.3 and 12.8.

@@ -8,7 +8,7 @@
 
 **Cost.** The hook also runs as a domain stops.
 
-**Still open.** Both of these refuse a start, say why, and end with that command.
+**Still open.** Both of these refuse a start, say why, and end with that command. `owner/barred-though-its-own.sh` is expected to fail for each.
 
 - **XP3.** 0.4.0 recorded nothing of a pause if the domain had no files of its own. So a move that ended in precopy, with no word from its destination, reads as one whose guest was lost. If that guest is shut off at the upgrade, it is barred. QEMU's log could show a later start, but also shows failed arrivals, and is rotated. A wrong guess would run a second copy.
 - libvirt calls no hook at an undefine. So a kept definition that is undefined and defined again between two scans stays barred.

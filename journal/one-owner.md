@@ -16,7 +16,7 @@ The blocker still covers the move, and comes down only once the mark is synced. 
 
 **The hook must run.** A host without it gives up no guest ([DR12](bug-dr12-create-passes-the-blocker.md)). libvirtd looks for hooks only as it starts or reloads, and no call tells whether it has found one. So the hook leaves a file when it first runs, and until then the blocker stays up too.
 
-**The way back.** `prepare` does not tell the hook whether a start is a migration. A pass from the agent would have barred libvirt's own migration. So the hook notes its `migrate` call, and lets the next `prepare` through. An offline migration calls the first and never the second, so the note is void once the definition has been written. At `started` the hook also reads the domain's job from libvirt's status file, which no earlier call has. That alone would be too late: libvirt has made blank keys by then, and [runs the guest](bug-xp2-refused-start-deletes-the-tpm.md).
+**The way back.** `prepare` does not tell the hook whether a start is a migration. A pass from the agent would have barred libvirt's own migration. So the hook puts [a ticket](bug-xp2-refused-start-deletes-the-tpm.md#a-migration-that-was-announced-in-vain) into the XML at its `migrate` call, and lets the `prepare` that has it through. An offline migration writes that XML to the definition, which voids the ticket. At `started` the hook also reads the domain's job from libvirt's status file, which no earlier call has. That alone would be too late: libvirt has made blank keys by then, and [runs the guest](bug-xp2-refused-start-deletes-the-tpm.md).
 
 **What stayed.** The review proposed to leave a lost guest's keys and definition under their own names, and to delete the stage `startable`. But libvirt gives a file of variables to the next domain of that name, which a mark by UUID does not bar (SS7), and 0.4.0's ledgers have renamed files that must be put back anyway.
 

@@ -147,6 +147,20 @@ fn only_a_copied_disk_keeps_the_backing_file_that_its_running_domain_lists() {
 }
 
 #[test]
+fn the_hooks_ticket_does_not_reach_a_definition() {
+    let with = |notes| {
+        server("", "").replace("<devices", &format!("<metadata>{notes}</metadata><devices"))
+    };
+    let live =
+        with("<d:ticket xmlns:d='urn:decant:ticket'>1</d:ticket><n:ticket xmlns:n='urn:own'/>");
+    let (live, defined) = (parsed(&live), with("<n:ticket xmlns:n='urn:own'/>"));
+    assert_eq!(
+        live.without_edits_of_moves((&live, &live), |_| false),
+        parsed(&defined).rewritten()
+    );
+}
+
+#[test]
 fn a_definition_keeps_what_its_caller_or_its_owner_has_asked_for() {
     let plain = server("", "");
     let asked =

@@ -64,7 +64,7 @@ pub enum Error {
     )]
     SecondCopy { vm: String, host: String },
     #[error(
-        "VM `{vm}` has run on host `{host}` since, so its held copy is stale, and would corrupt \
+        "VM `{vm}` may have run on host `{host}` since, so its held copy may be stale, and corrupt \
          its disks; say `decant vm resolve {vm} --discard`, and boot it afresh"
     )]
     Stale { vm: String, host: String },

@@ -20,6 +20,9 @@ impl DomainXml<'_> {
         is_copied: impl Fn(&str) -> bool,
     ) -> String {
         let mut edits = Edits::default();
+        // `packaging/libvirt-hook` adds this to a guest that comes back to a host which bars it.
+        let notes = self.all("metadata").flat_map(|metadata| metadata.children());
+        edits.remove(notes.filter(|note| note.has_tag_name(("urn:decant:ticket", "ticket"))));
         self.restore_attribute(&mut edits, origin, ("devices/tpm/backend", "persistent_state"));
         if live.has("memoryBacking/hugepages") {
             OWN_ACCESS
