@@ -1,6 +1,6 @@
 #!/bin/bash
 # remnant-takes-booked-room.sh [control]: two domains of 1 GiB have their RAM in files. Host b's tmpfs for those has 1,100 MiB. The move of one
-# fails half way, and the other then moves there and uses its RAM. It must live. In the control the first is never moved.
+# fails before its pause, and the other then moves there and uses its RAM. It must live. In the control the first is never moved.
 # shellcheck disable=SC2016 # `await` evaluates its command anew each time.
 # shellcheck source=lib/own-init.sh
 . "$(dirname "$0")/lib/own-init.sh"
@@ -12,10 +12,9 @@ MIB=1024 FILL=900 boot a first "" "$IN_FILE"; MIB=1024 boot_linux a web "" "$IN_
 fleet a b; { await 60 listed web && await 60 listed first; } || fail "they are not listed"
 used() { on b df -m --output=used /var/lib/libvirt/qemu/ram | tail -n 1 | xargs; }
 if [ "$1" != control ]; then
-    throttle a 1gbit; decant vm migrate first --to b --no-wait >/dev/null || fail "no move"
-    await 60 eval 'decant migration show first --json | jq -e ".stats.sent_bytes > 560 * 1048576"' || fail "it sends too little"
-    ip link set to-b nomaster; await 40 phase failed; ip link set to-b master lan
-    await 60 grep -q "keeping the pages" "$W/b-agent.log" || fail "no remnant"; sleep 3; throttle a 10gbit
+    hold first BeforePause; decant vm migrate first --to b --no-wait >/dev/null || fail "no move"; held first BeforePause
+    ip link set to-b nomaster; await 120 phase failed; ip link set to-b master lan
+    await 60 grep -q "keeping the pages" "$W/b-agent.log" || fail "no remnant"; sleep 3
 fi
 await 60 eval 'decant vm migrate web --to b >"$W/outcome" 2>&1' || bug "the remnant keeps web out: $(tail -n 1 "$W/outcome")"
 echo "b's tmpfs has $(used) MiB in use, and its only VM is web"
