@@ -76,7 +76,9 @@ class Move:
         self.commands: list[tuple[str, subprocess.Popen[str]]] = []
         self.dark: list[Host] = []
         self.namesakes_files: list[Path] = []
-        self.was_on_time = self.is_called_stale = False
+        self.was_on_time = self.is_called_stale = self.is_resume_asked = self.was_cut_at_resume = False
+        self.destination_may_call = threading.Event()
+        self.destination_may_call.set()
         self.said = ""
 
     def run(self, bystanders: dict[str, str]) -> str:
@@ -86,7 +88,7 @@ class Move:
         for host in self.hosts.values():
             host.slow(LINK_MBIT)
             host.sync()
-            host.on_call = self.on_call
+        self.source.on_call, self.destination.on_call = self.on_call, self.on_destinations_call
         caller = self.source.spawn(order) if self.source.has_proxy else spawn(order)
         self.await_moment(caller)
         self.disturb()
@@ -170,6 +172,11 @@ class Move:
                 self.struck.wait()
         self.calls_seen.add(procedure)
 
+    def on_destinations_call(self, procedure: int) -> None:
+        self.is_resume_asked |= procedure == RESUME
+        self.on_call(procedure)
+        self.destination_may_call.wait()
+
     def has_run_there(self) -> bool:
         return self.domain.printed_on(self.destination) > self.printed
 
@@ -244,7 +251,12 @@ class Move:
     def cut_power(self, side: str) -> None:
         host = self.hosts[side]
         had_qemu = host.qemu(self.name)
+        if side == "destination" and FINISH in self.calls_seen:
+            # An agent syncs "it may have run" just before its Resume. With its calls held, that one still comes if it is the next.
+            self.destination_may_call.clear()
+            self.was_cut_at_resume = bool(wait(lambda: self.is_resume_asked, 2)) or ("virsh resume", side) in self.plan.faults
         host.power_off()
+        self.destination_may_call.set()
         self.dark.append(host)
         if had_qemu or side == "destination":
             self.note_killed(side)
@@ -279,8 +291,7 @@ class Move:
             say("   ", how, "->", said)
             # A guest that arrived paused has printed nothing, and belongs to its destination all the same.
             # So does one whose destination has lost power just as it was to resume it.
-            is_cut_at_resume = self.destination in self.dark and FINISH in self.calls_seen
-            self.is_called_stale |= "is stale" in said and (self.plan.is_paused or self.plan.option == "--suspend" or is_cut_at_resume)
+            self.is_called_stale |= "is stale" in said and (self.plan.is_paused or self.plan.option == "--suspend" or self.was_cut_at_resume)
             time.sleep(1)
             return False
         moves = [it for host in self.hosts.values() for it in host.report()["migrations"] if it["vm"] == self.name]
