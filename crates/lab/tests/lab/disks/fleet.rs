@@ -218,6 +218,25 @@ fn an_old_disk_is_removed_only_while_its_guest_runs_on_what_came_of_it() {
     });
 }
 
+/// As when a disk is unplugged, restored and plugged in again. Its QEMU, its path and its file stay the same.
+#[test]
+fn an_old_disk_is_kept_if_the_guests_qemu_has_let_go_of_its_disk_meanwhile() {
+    in_sandbox(|options| {
+        let hosts = Hosts::start(options)?;
+        hosts.boot("web", 1)?;
+        hosts.start_agents(&["web"])?;
+        hosts.migrate("web", "b")?;
+        hosts.set_aside("a", 1)?;
+        hosts.expect_verdict(None)?;
+
+        let copy = "virsh blockcopy web vda --format qcow2 --transient-job --pivot --wait";
+        let away_and_back =
+            format!("{copy} {LOCAL}/away; {copy} {LOCAL}/web --reuse-external; rm {LOCAL}/away");
+        hosts.0.script("b", &away_and_back)?;
+        hosts.expect_verdict(Some("may be the newest copy"))
+    });
+}
+
 #[test]
 fn the_disk_that_qemus_stream_has_left_is_removed_after_both_hosts_have_restarted() {
     in_sandbox(|options| {
