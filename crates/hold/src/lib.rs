@@ -41,6 +41,8 @@ pub enum Point {
     /// missing, hold [`Self::Precopy`] too, and ask for postcopy there. Once the guest has asked for no page for
     /// 2 s, the phase is `postcopy-paused`.
     Postcopy,
+    /// The destination has every page and has defined the domain, whose autostart would not yet outlast a boot.
+    Settling,
     /// The destination has every page, and the source is about to end its copy by Confirm. Only a domain has this.
     BeforeConfirm,
     /// Confirm has not removed a domain's definition, and libvirt is about to be asked to.

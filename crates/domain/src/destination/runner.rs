@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use decant_hold::Point;
 use decant_libvirt::Error::{Disconnected, Unreachable};
 use decant_libvirt::{Connection, Status, flags, perform_cookie, with_definition};
 use decant_vmm::Error;
@@ -424,6 +425,7 @@ impl Runner<'_> {
         let refusal = definer.keep(self.connection()?, end_job)?;
         // A blocker that came back at a power cut would bar the domain's autostart.
         _ = start_blocker::sync();
+        Point::Settling.wait(&copy.domain.name, || false);
         let has_autostart = copy.record().autostart_origin.is_some();
         if refusal.is_none() && has_autostart {
             autostart::make_lasting(&copy.domain)?;

@@ -27,13 +27,14 @@ use decant_lab::libvirt::Rig;
 use decant_lab::libvirt::strikes::Side::{self, Destination, Source};
 use decant_lab::testbed::{Injected, Libvirtd, Options};
 use relay::Call::{Qmp, Remote};
-use relay::Moment::{self, After, Before};
+use relay::Moment::{self, After, At, Before};
 use relay::{Call, Relay, Release};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::qemu::in_sandbox;
 
 const RESUME: Call = Remote(28);
+const SET_AUTOSTART: Call = Remote(29);
 const SUSPEND: Call = Remote(34);
 const BEGIN: Call = Remote(302);
 const PREPARE: Call = Remote(303);
@@ -42,6 +43,8 @@ const FINISH: Call = Remote(306);
 const CONFIRM: Call = Remote(307);
 /// A destination's first call after its definition and autostart are on the disk. It runs beside the source's Confirm.
 const ANNOUNCE: Call = Qmp("announce-self");
+
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How far a move has got.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -74,6 +77,12 @@ fn steps(carrier: MigrationEngine) -> [Step; 10] {
         (Source, Before(CONFIRM), Resumed),
     ]
 }
+
+/// Where a destination lends a domain its autostart, and where it makes that last.
+const AUTOSTART_STEPS: [Step; 2] = [
+    (Destination, After(SET_AUTOSTART), Stage::Committed),
+    (Destination, At(Point::Settling), Stage::Resumed),
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Victim {
@@ -276,7 +285,7 @@ impl Table {
     ) -> Result<()> {
         let (mut survivor, mut kills) = (None, 0);
         let steps = if self.has_local_disk { mirror::steps() } else { steps(self.carrier) };
-        for (number, step) in steps.into_iter().enumerate() {
+        for (number, step) in steps.into_iter().chain(AUTOSTART_STEPS).enumerate() {
             let guest = survivor.map_or_else(|| boot(format!("web{number}")), Ok)?;
             survivor = self.trial(guest, step, &mut kills).with_context(|| format!("{step:?}"))?;
             survivor.iter().try_for_each(&check).with_context(|| format!("{step:?}"))?;
@@ -284,8 +293,8 @@ impl Table {
         // The engine's guard comes and goes with the pause, and a destination's QEMU with Prepare.
         let least = match self.victim {
             Victim::Guard => 2,
-            Victim::Qemu(Destination) => 9,
-            _ => 10,
+            Victim::Qemu(Destination) => 11,
+            _ => 12,
         };
         ensure!(kills >= least, "only {kills} kills found their process");
         Ok(())
@@ -298,20 +307,23 @@ impl Table {
         let host = |side| if side == Source { from } else { to };
         let held = self.relays[usize::from(host(side) == "b")].hold_for(moment, &guest.name);
         let (name, holds) = (guest.name.clone(), rig.testbed.holds()?);
-        let precedes_confirm = matches!(moment, After(ANNOUNCE));
-        if precedes_confirm {
-            holds.hold(&name, Point::BeforeConfirm)?;
-        }
+        let point = match moment {
+            At(point) => Some(point),
+            After(ANNOUNCE) => Some(Point::BeforeConfirm),
+            _ => None,
+        };
+        point.iter().try_for_each(|&point| holds.hold(&name, point))?;
         std::thread::scope(|scope| {
             // The order is answered only after the first steps, or not at all.
             scope.spawn(|| self.order(&name, to));
-            let release = self.await_held(&held, &name)?;
+            let release = match moment {
+                At(point) => holds.await_held(&name, point, STEP_TIMEOUT).map(|()| None)?,
+                _ => Some(self.await_held(&held, &name)?),
+            };
             let killed = self.kill(&name, host)?;
             *kills += u32::from(killed.acted);
-            if precedes_confirm {
-                holds.release(&name, Point::BeforeConfirm)?;
-            }
-            release.send(*victim != Victim::Agent(side))?;
+            point.iter().try_for_each(|&point| holds.release(&name, point))?;
+            release.iter().try_for_each(|it| it.send(*victim != Victim::Agent(side)))?;
             if victim.is_dispensable(stage) {
                 guest.await_tick(rig)?;
             }
@@ -338,7 +350,7 @@ impl Table {
 
     /// Waits until a relay holds a call of that domain's move.
     fn await_held(&self, held: &Receiver<Release>, name: &str) -> Result<Release> {
-        let release = held.recv_timeout(Duration::from_secs(120));
+        let release = held.recv_timeout(STEP_TIMEOUT);
         release.with_context(|| format!("it never came: {:?}", self.last_move(name)))
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::spawn;
 
+use decant_hold::Point;
 use decant_libvirt::message::{Message, Procedure};
 use parking_lot::Mutex;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
@@ -30,6 +31,8 @@ pub enum Moment {
     Before(Call),
     /// libvirtd has answered, and the agent has yet to hear it.
     After(Call),
+    /// The agent waits at this hold, between two calls. No relay sees that.
+    At(Point),
 }
 
 /// Lets what is held go on, if it is sent `true`. Otherwise it is dropped. Its connection ends with
@@ -93,6 +96,7 @@ impl Relay {
                     *awaited.lock() = Some(message.serial);
                     false
                 }
+                Moment::At(_) => false,
                 Moment::After(_) => {
                     let is_its_reply = |it: &mut u32| *it == message.serial;
                     message.kind == Message::REPLY && awaited.lock().take_if(is_its_reply).is_some()
