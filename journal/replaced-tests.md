@@ -152,24 +152,33 @@ Three new or changed tests of whole hosts were run eight times at a load of over
 
 ## The table of kills, once autostart came before the resume
 
-The step after `SET_AUTOSTART` no longer marked a settled arrival, so it became the step after the destination's announcement, with the source's Confirm held. A second reader found the table weaker by two moments, and neither has been put back yet:
+The step after `SET_AUTOSTART` no longer marked a settled arrival, so it became the step after the destination's announcement, with the source's Confirm held. A second reader found the table weaker by two moments. Both are [back](#as-strict-again):
 
 - Inside `settle`, before `Settled` is recorded. It makes no call of libvirt's there that a relay could hold, so it needs a hold.
 - The new calls that lend a domain its autostart. `(Destination, After(SET_AUTOSTART), Committed)` would strike them.
 
 ## Looser since 9ddefed3
 
-Two second readings, with no run, found these. None has been made as strict again yet.
+Two second readings, with no run, found these. They are still looser.
 
 | test | what it lets pass |
 | --- | --- |
-| `an_old_disk_is_not_overwritten_if_the_guests_qemu_has_let_go_of_its_disk_meanwhile`, removed | Its check of `Tenure.image` still decides whether `host clean` **deletes** an old disk, and has no test. Pivot away and back in a test of `host clean`. |
 | `is_compared_after` | Repeated comparisons, and one by a refresh before the move |
 | `a_lent_seed_is_taken_back_before_any_other_use` | Its assertion of `Use::Forbidden` is gone, and `Loan::examine` has none. |
-| `files/move.py` | A false "is stale" of decant's, after a destination's power cut |
 | `files/blocks.py` | Zeros over flushed data, for any unflushed write of several blocks among subclusters |
 | `files/seeded_move.py` | A failed copy ahead if the destination has a definition or the disk an I/O thread, and SK11 |
 | `files/seeds.py`, `files/writer.c` | A domain with a shared device gets no power cut. The guest flushes a quarter as often. |
 | `files/state-copies.py lost-power`, `unseen-writes.sh` | The destination is removed first, so its own clean-up is not tested. |
 | `late-undefine.sh`, `saved-then-old-disk.sh` | The destination has no hook. |
 | `viewer-at-agents.sh`, `copy-places.sh`, `previous-release-state.sh`, `put-back-lacks-checkpoints.sh` | They run 0.3.0, and not the last release. |
+
+## As strict again
+
+Each was seen to fail on a planted fault. Nobody else has read them yet.
+
+| test | demands | planted fault |
+| --- | --- | --- |
+| `an_old_disk_is_kept_if_the_guests_qemu_has_let_go_…` | After a pivot away and back, `host clean` keeps the old disk. | A lineage ignores `Tenure.image`. |
+| The table of kills, after `SET_AUTOSTART` | What every step does | A restarted agent does not lend autostart again. |
+| The table of kills, at the new hold `Settling` | The same | `settle` forgets that autostart was lent before it has made that last. A first try, to record `Settled` early, did no harm, since a restarted agent settles again. |
+| `files/move.py` | "Is stale" is believed of a guest that has printed nothing only if the destination's Resume had reached the relay. Before a power cut the relay holds that host's calls for up to 2 s, so a Resume that is next still comes. | "It may have run" is synced before Finish. |

@@ -24,6 +24,8 @@ serve_slowly a "$rate"; serve_slowly b $((50 * 4096))
 boot_reader $threads "$devices" "$more"; fleet a b; await 60 listed web || fail "web is not listed"
 if [ "$1" = suspended ]; then
     before=$(ticks a web); await 60 eval "((\$(ticks a web) > $before))" && v a suspend web || fail "no suspend"
+    # An order fails if its agent has seen a pause since.
+    await 60 listed web paused || fail "the pause is not listed"
 fi
 [ "$1" != slots ] || hold web BeforePause
 decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
