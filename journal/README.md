@@ -432,6 +432,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [K52](bug-k52-no-gap-to-be-in.md). A script's disk lost a race for libvirt's job.
 - [K53](bug-k53-writes-wait-without-a-guard.md). On an old kernel, writes wait if an agent and its guard both die.
 - [K54](bug-k54-order-before-the-redial.md). A script gave an order before the controller had heard a restarted agent.
+- [K55](bug-k55-killed-while-autostart-is-lent.md). A VM was lost if its new QEMU died while autostart was lent.
 - [L1](bug-l1-fallback-runs-two-copies.md). libvirt's own migration ran two copies after one broken connection.
 - [L2](bug-l2-fallback-leaves-autostart.md). libvirt's own migration left autostart on a drained host.
 - [L3](bug-l3-source-gets-root.md). A source got root on its destination, or aborted its agent.

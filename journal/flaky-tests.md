@@ -227,7 +227,8 @@ Six more runs used 1.5 to 1.8 s, where the share allows 0.9. Each report is now 
 ## Orders that came too soon
 
 [K54](bug-k54-order-before-the-redial.md) has two races. The 175 cases whose scripts had changed since 9ddefed3 were then read, and run in two more ways, ten or twelve at a time on eight cores.
-With agents and controller stopped at random for up to 0.3 s, none failed but seven that were newer than the program. With the scripts' own commands up to 0.8 s late, at a load of up to 220, one showed a race, and three starved in their set-up.
+With agents and controller stopped at random for up to 0.3 s, none failed but seven that were newer than the program. With the scripts' own commands up to 0.8 s late, at a load of up to 220, one showed a race, and two timed out in making their hosts.
+Two more, `nova-deletes.py given-up` and `resume-after-a-run.sh completed local`, got "libvirtd at qemu+tcp://b/system has not answered", for 5 and 30 s. That is not traced.
 
 | script | race | found by | now |
 | --- | --- | --- | --- |
@@ -237,5 +238,5 @@ With agents and controller stopped at random for up to 0.3 s, none failed but se
 | `import-opens-a-host.sh` | No heartbeat for 0.5 s counted as the bug. | reading | It waits for one, and judges that. |
 | `written-in-a-move.sh` | The move could end before the write, if the disk's start were copied last. | reading | The engine's is held before its pause. |
 
-Three stay untraced or open. `proxy/served.py` passed 30 runs of 30, and `twenty_moves_leak_nothing` 16 of 16, at a load of about 100. Six at a time on two cores, the latter gave no verdict in 200 s.
+Three older ones stay untraced or open. `proxy/served.py` passed 30 runs of 30, and `twenty_moves_leak_nothing` 16 of 16, at a load of about 100. Six at a time on two cores, the latter gave no verdict in 200 s.
 `fault-drop-large` failed once of three on two shared cores at a load of 200, with the guest hung on b, as when its fault comes after the handover. A hold in precopy would order that, but then no page would be in flight at the fault, so it was not changed.

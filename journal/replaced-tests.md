@@ -182,3 +182,5 @@ Each was seen to fail on a planted fault. Nobody else has read them yet.
 | The table of kills, after `SET_AUTOSTART` | What every step does | A restarted agent does not lend autostart again. |
 | The table of kills, at the new hold `Settling` | The same | `settle` forgets that autostart was lent before it has made that last. A first try, to record `Settled` early, did no harm, since a restarted agent settles again. |
 | `files/move.py` | "Is stale" is believed of a guest that has printed nothing only if the destination's Resume had reached the relay. Before a power cut the relay holds that host's calls for up to 2 s, so a Resume that is next still comes. | "It may have run" is synced before Finish. |
+
+The step after `SET_AUTOSTART` found [K55](bug-k55-killed-while-autostart-is-lent.md).

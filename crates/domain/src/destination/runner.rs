@@ -413,6 +413,8 @@ impl Runner<'_> {
             if origin == Origin::Move {
                 autostart::lend(connection, domain)
                     .map_err(|error| format!("its autostart cannot be set: {error}"))?;
+                // Those calls do not need QEMU, and one that was killed during them may have yet to exit.
+                connection.qmp(domain, "query-status", json!({}))?;
             }
         }
         Ok(())
