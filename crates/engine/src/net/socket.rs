@@ -19,12 +19,18 @@ use crate::priority;
 sockopt_impl!(LowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(UnsentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
 sockopt_impl!(MaxRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+sockopt_impl!(MinRto, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 sockopt_impl!(MemInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 6]);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u64; 17]);
 sockopt_impl!(TcpInfoWords, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u32; 58]);
 
-/// The socket option that caps TCP's retransmission timeout. It is new in Linux 6.15.
+/// The socket options that bound TCP's retransmission timeout. They are new in Linux 6.15.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
+/// The least RTO, which is just above a peer's delayed ACK. A policer drops the ends of all streams' bursts at once,
+/// and with Linux's 200 ms its link then idles for most of the time. See `journal/behind-a-policer.md`.
+const MIN_RTO_US: usize = 50_000;
 
 /// The cap on the RTO, and the lowest that Linux allows. Without a cap TCP's exponential backoff
 /// can keep a connection silent, after a cut, for as long again as the cut.
@@ -105,6 +111,7 @@ impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_nonblocking(true)?;
+        _ = setsockopt(&stream, MinRto, &MIN_RTO_US);
         if setsockopt(&stream, MaxRto, &MAX_RTO_MS).is_ok() {
             sockopt::set_tcp_user_timeout(&stream, USER_TIMEOUT_MS)?;
         }
@@ -279,6 +286,15 @@ mod tests {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let socket = Socket::connect(listener.local_addr().unwrap(), Duration::from_secs(60));
         (socket.unwrap(), listener.accept().unwrap().0)
+    }
+
+    #[test]
+    fn a_lost_packet_is_sent_again_sooner_than_by_default_where_linux_allows() {
+        let (socket, peer) = pair();
+        let [own_rto, default_rto] =
+            [&socket.stream, &peer].map(|stream| getsockopt(stream, TcpInfoWords).unwrap()[2]);
+        let is_allowed = setsockopt(&peer, MaxRto, &MAX_RTO_MS).is_ok();
+        assert_eq!(own_rto <= default_rto / 2, is_allowed, "{own_rto} and {default_rto} us");
     }
 
     #[test]
