@@ -1,15 +1,19 @@
 //! Puts a [write-back cache](decant_protocol::write_back) between a VMM's NBD client and the relay. The
 //! relay's two threads read its [`Requests`] and write its [`Replies`], in place of the VMM's socket.
 
+use std::collections::VecDeque;
 use std::io::{self, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use decant_protocol::relay::MAX_BODY_BYTES;
 use decant_protocol::write_back::nbd::{self, MAGIC_BYTES, Request};
 use decant_protocol::write_back::{MAX_CLUSTER_BYTES, WriteBack};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
 
 /// The longest header of a request.
 const HEADER_BYTES: usize = 32;
@@ -28,7 +32,9 @@ pub struct Caches {
 struct Cache {
     /// `None` once the stream has ended.
     machine: Mutex<Option<WriteBack>>,
-    on_answer: Condvar,
+    /// An `eventfd`, which is signalled when a request that waits may have its answer.
+    on_answer: OwnedFd,
+    is_awaited: AtomicBool,
     client: UnixStream,
     began: Instant,
     on_broken: Box<OnBroken>,
@@ -45,6 +51,21 @@ pub struct Requests {
     cookie: Option<u64>,
     header: Vec<u8>,
     payload_bytes: usize,
+    /// What is left of a message that was parked. It goes before any that is yet to be admitted.
+    unparked: VecDeque<u8>,
+}
+
+/// What follows a message.
+enum Next {
+    Unparked(Vec<u8>),
+    /// These three concern the request whose header has been read.
+    Admitted(u64),
+    Park,
+    AwaitAnswer,
+    /// No header has been.
+    Read {
+        has_parked: bool,
+    },
 }
 
 /// Takes what the server sends.
@@ -68,7 +89,8 @@ impl Caches {
         let Some(cluster_bytes) = *self.cluster_bytes.lock() else { return Ok(None) };
         let cache = Arc::new(Cache {
             machine: Some(WriteBack::new(cluster_bytes)).into(),
-            on_answer: Condvar::new(),
+            on_answer: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+            is_awaited: false.into(),
             client: client.try_clone()?,
             began: Instant::now(),
             on_broken: Box::new(on_broken),
@@ -84,6 +106,7 @@ impl Caches {
             cookie: None,
             header: Vec::new(),
             payload_bytes: 0,
+            unparked: VecDeque::new(),
         };
         Ok(Some((requests, Replies { cache, partial: Vec::new() })))
     }
@@ -111,15 +134,20 @@ impl Cache {
         (&self.client).write_all(&machine.take_replies()).map(|()| outcome)
     }
 
-    /// Gives a request's cookie. If it has to wait, this does so only if it `may_wait`.
-    fn admit(&self, request: &Request, may_wait: bool) -> io::Result<Option<u64>> {
-        let mut machine = self.machine.lock();
-        loop {
-            match machine.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.admit(request, self.now()) {
-                None if may_wait => self.on_answer.wait(&mut machine),
-                cookie => return Ok(cookie),
-            }
+    /// Wakes the thread that reads the requests, if one of those waits.
+    fn signal(&self) {
+        if self.is_awaited.load(SeqCst) {
+            _ = rustix::io::write(&self.on_answer, &1_u64.to_ne_bytes());
         }
+    }
+
+    /// Waits for a signal, and `with_client` also for bytes from the client. Says whether those have come.
+    fn wait(&self, with_client: bool) -> io::Result<bool> {
+        let mut sources =
+            [PollFd::new(&self.on_answer, PollFlags::IN), PollFd::new(&self.client, PollFlags::IN)];
+        poll(&mut sources[..=usize::from(with_client)], None)?;
+        _ = rustix::io::read(&self.on_answer, &mut [0; 8]);
+        Ok(!sources[1].revents().is_empty())
     }
 
     /// Nothing is promised from now on. A loss is reported under the lock, so that nobody takes the cache
@@ -129,7 +157,7 @@ impl Cache {
         if machine.take().is_some_and(|machine| machine.is_broken()) {
             (self.on_broken)(why);
         }
-        self.on_answer.notify_all();
+        self.signal();
     }
 }
 
@@ -147,27 +175,84 @@ impl Requests {
         Ok(())
     }
 
+    /// Between two messages: asks the machine what may go on next.
+    fn next(&mut self) -> io::Result<Next> {
+        let (cache, request) = (&self.cache, self.request.as_ref());
+        cache.with(|machine| {
+            let next = if let Some(message) = machine.unpark(cache.now()) {
+                Next::Unparked(message)
+            } else if let Some(request) = request {
+                match machine.admit(request, cache.now()) {
+                    Some(cookie) => Next::Admitted(cookie),
+                    None if machine.can_park(request, self.payload_bytes) => Next::Park,
+                    None => Next::AwaitAnswer,
+                }
+            } else {
+                Next::Read { has_parked: machine.has_parked() }
+            };
+            // Under the lock, so that no answer falls between this look and the wait.
+            cache
+                .is_awaited
+                .store(machine.has_parked() || matches!(next, Next::AwaitAnswer), SeqCst);
+            Ok(next)
+        })
+    }
+
+    /// Reads the rest of the request whose header has been read, and leaves it to the machine.
+    fn park(&mut self) -> io::Result<()> {
+        let request = self.request.take().expect("a header has been read");
+        let (start, mut message) = (self.header.len(), std::mem::take(&mut self.header));
+        message.resize(start + std::mem::take(&mut self.payload_bytes), 0);
+        self.client.read_exact(&mut message[start..])?;
+        self.cache.with(|machine| {
+            machine.park(request, message);
+            Ok(())
+        })
+    }
+
+    /// Finds the next message to pass on, or gets nearer to one. Says no if it would have to wait, and may not.
+    fn find_message(&mut self, may_wait: bool) -> io::Result<bool> {
+        let buffered = self.client.buffer().len();
+        match self.next()? {
+            Next::Unparked(message) => self.unparked = message.into(),
+            Next::Admitted(cookie) => {
+                nbd::set_cookie(&mut self.header, cookie);
+                (self.request, self.cookie) = (None, Some(cookie));
+            }
+            Next::Park if may_wait || buffered >= self.payload_bytes => self.park()?,
+            Next::Read { .. } if buffered >= HEADER_BYTES => self.read_header()?,
+            _ if !may_wait => return Ok(false),
+            Next::Read { has_parked } => {
+                if !has_parked || buffered > 0 || self.cache.wait(true)? {
+                    self.read_header()?;
+                }
+            }
+            Next::Park | Next::AwaitAnswer => _ = self.cache.wait(false)?,
+        }
+        Ok(true)
+    }
+
     /// Takes one step, and gives how many bytes that has put in `into`. `None` if it would have to wait, and
     /// may not.
     fn advance(&mut self, into: &mut [u8], may_wait: bool) -> io::Result<Option<usize>> {
         let buffered = if may_wait { usize::MAX } else { self.client.buffer().len() };
         let mut bytes = 0;
-        if let Some(request) = &self.request {
-            let Some(cookie) = self.cache.admit(request, may_wait)? else { return Ok(None) };
-            nbd::set_cookie(&mut self.header, cookie);
-            (self.request, self.cookie) = (None, Some(cookie));
+        if !self.unparked.is_empty() {
+            bytes = self.unparked.read(into)?;
+        } else if self.request.is_some() || self.header.is_empty() && self.payload_bytes == 0 {
+            if !self.find_message(may_wait)? {
+                return Ok(None);
+            }
         } else if !self.header.is_empty() {
             bytes = self.header.as_slice().read(into)?;
             self.header.drain(..bytes);
-        } else if self.payload_bytes > 0 && buffered > 0 {
+        } else if buffered > 0 {
             let wanted = self.payload_bytes.min(into.len());
             bytes = self.client.read(&mut into[..wanted])?;
             if bytes == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.payload_bytes -= bytes;
-        } else if self.payload_bytes == 0 && buffered >= HEADER_BYTES {
-            self.read_header()?;
         } else {
             return Ok(None);
         }
@@ -221,7 +306,7 @@ impl Write for Replies {
             partial.clear();
         }
         partial.drain(..taken?);
-        cache.on_answer.notify_all();
+        cache.signal();
         Ok(bytes.len())
     }
 

@@ -1,7 +1,7 @@
 //! Answers a mirror's NBD writes before its destination has, as a disk with a write-back cache does. QEMU
 //! keeps 16 requests in flight, which at an RTT of 4 ms is less than a database writes.
 //!
-//! Nothing is stored: each request goes on at once, under a cookie of ours. A change that has been answered
+//! Each request goes on as soon as it may, under a cookie of ours. A change that has been answered
 //! early is a *promise*, until its real answer comes. The client must not be able to tell:
 //!
 //! 1. A server keeps no order among its requests. So a request waits for every change that it overlaps.
@@ -13,6 +13,9 @@
 //! It also keeps the server from a race of its own. QEMU widens a zero write to a whole qcow2 cluster, and may
 //! free that under a write to another part of it. So a request that clears has its clusters to itself. See
 //! `journal/bug-split-cluster-corrupts-qcow2.md`.
+//!
+//! A short change that has to wait is *parked*, unanswered, and others pass it. Otherwise one slow write of the
+//! server's would stop the whole stream. See `journal/bug-busy-disk-is-outpaced.md`.
 //!
 //! The last flush falls in the guest's pause, and waits for the promises. So their bytes keep to a
 //! *window*, which grows while changes wait for it and real answers are prompt, and shrinks when those are late.
@@ -42,6 +45,10 @@ const PATIENCE: Duration = Duration::from_millis(10);
 
 /// The most requests that the client may be waiting for. QEMU has 16.
 const MAX_UNANSWERED: usize = 256;
+
+/// The most changes that are parked, and the longest payload of one. Those are a mirror's limits.
+const MAX_PARKED: usize = 16;
+const MAX_PARKED_BYTES: usize = 1 << 20;
 
 /// No image has larger clusters.
 pub const MAX_CLUSTER_BYTES: u64 = 2 << 20;
@@ -74,6 +81,8 @@ pub struct WriteBack {
     /// How many of those are [changes](Command::Change).
     changes: usize,
     cluster_bytes: u64,
+    /// The changes that are yet to be admitted, in order, each with its whole message.
+    parked: Vec<(Request, Vec<u8>)>,
     /// The changes that have come whole, and wait for room in the window.
     waiting: VecDeque<u64>,
     promises: usize,
@@ -97,6 +106,7 @@ impl WriteBack {
             reaches: BTreeMap::new(),
             changes: 0,
             cluster_bytes: cluster_bytes.clamp(1, MAX_CLUSTER_BYTES).next_power_of_two(),
+            parked: Vec::new(),
             waiting: VecDeque::new(),
             promises: 0,
             promised_bytes: 0,
@@ -129,13 +139,50 @@ fn cost(request: &Request) -> u64 {
 
 impl WriteBack {
     /// Takes a request's header, and gives the cookie under which it goes on. `None` if it has to wait for a
-    /// real answer, and so do all that follow it.
+    /// real answer, and so do all that follow it, unless it is [parked](Self::park).
     pub fn admit(&mut self, request: &Request, now: Duration) -> Option<u64> {
+        self.admit_behind(self.parked.len(), request, now)
+    }
+
+    /// Whether a request that was not admitted can be parked, if its payload has that length.
+    pub fn can_park(&self, request: &Request, payload_bytes: usize) -> bool {
+        is_change(request) && payload_bytes <= MAX_PARKED_BYTES && self.parked.len() < MAX_PARKED
+    }
+
+    /// Keeps such a request, with its whole `message`, for [`Self::unpark`].
+    pub fn park(&mut self, request: Request, message: Vec<u8>) {
+        self.parked.push((request, message));
+    }
+
+    /// Admits a parked request that may now go on. Gives its message, under our cookie.
+    pub fn unpark(&mut self, now: Duration) -> Option<Vec<u8>> {
+        let (place, cookie) = (0..self.parked.len()).find_map(|place| {
+            Some((place, self.admit_behind(place, &self.parked[place].0.clone(), now)?))
+        })?;
+        let (_, mut message) = self.parked.remove(place);
+        nbd::set_cookie(&mut message, cookie);
+        self.on_whole(cookie);
+        Some(message)
+    }
+
+    /// Whether a message of the server's may let a parked request go on.
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    /// For a request that came after the first `parked` ones. It passes none that it could starve.
+    fn admit_behind(&mut self, parked: usize, request: &Request, now: Duration) -> Option<u64> {
         let reach = self.reach(request);
+        let is_behind_parked = self.parked[..parked].iter().any(|(earlier, _)| {
+            let other = self.reach(earlier);
+            request.command == Command::Barrier
+                || other.start < reach.end && reach.start < other.end
+        });
         let last = self.reaches.range(..reach.end).next_back();
         let overlaps = last.is_some_and(|(_, &end)| end > reach.start);
         let is_behind_changes = request.command == Command::Barrier && self.changes > 0;
-        let must_wait = overlaps && !is_planted(Sabotage::OverlapsUnordered)
+        let must_wait = is_behind_parked
+            || overlaps && !is_planted(Sabotage::OverlapsUnordered)
             || is_behind_changes && !is_planted(Sabotage::FlushPassesWrites);
         if must_wait || self.has_failed || self.open.len() - self.promises >= MAX_UNANSWERED {
             return None;

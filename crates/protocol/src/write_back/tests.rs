@@ -64,6 +64,7 @@ struct World {
     known: [u64; BLOCKS],
     /// Between the client and the cache.
     socket: VecDeque<(Vec<u8>, Asked)>,
+    parked: BTreeMap<u64, Asked>,
     server: Vec<(u64, Asked)>,
     disk: [u64; BLOCKS],
     durable: [u64; BLOCKS],
@@ -148,19 +149,32 @@ impl World {
         self.cache.on_message(&mut simple_reply(cookie, if fails { 28 } else { 0 }), self.now)
     }
 
+    /// What the cache passes on next. A parked request's payload is its version.
+    fn next_request(&mut self) -> Option<(u64, Asked)> {
+        if let Some(message) = self.cache.unpark(self.now) {
+            let (header, version) = message.split_last_chunk().unwrap();
+            let cookie = nbd::from_client(header).unwrap().0.unwrap().cookie;
+            return Some((cookie, self.parked.remove(&u64::from_be_bytes(*version)).unwrap()));
+        }
+        let request = nbd::from_client(&self.socket.front()?.0).unwrap().0.unwrap();
+        if let Some(cookie) = self.cache.admit(&request, self.now) {
+            self.cache.on_whole(cookie);
+            return Some((cookie, self.socket.pop_front()?.1));
+        }
+        let (header, asked) = self.socket.pop_front_if(|_| self.cache.can_park(&request, 8))?;
+        self.cache.park(request, [header, asked.version.to_be_bytes().into()].concat());
+        self.parked.insert(asked.version, asked);
+        self.next_request()
+    }
+
     /// Moves all that can move between the three.
     fn pump(&mut self) {
-        while let Some((header, asked)) = self.socket.front()
-            && let Some(cookie) =
-                self.cache.admit(&nbd::from_client(header).unwrap().0.unwrap(), self.now)
-        {
+        while let Some((cookie, asked)) = self.next_request() {
             assert!(
-                !self.server.iter().any(|(_, open)| open.races_with(asked)),
+                !self.server.iter().any(|(_, open)| open.races_with(&asked)),
                 "a cluster is split"
             );
-            self.server.push((cookie, asked.clone()));
-            self.socket.pop_front();
-            self.cache.on_whole(cookie);
+            self.server.push((cookie, asked));
         }
         let replies = self.cache.take_replies();
         let mut rest = &replies[..];
@@ -260,6 +274,21 @@ fn only_a_plain_change_to_an_export_that_takes_flushes_is_answered_early() {
     assert_eq!([is_early(5, 0), is_early(1, 0), is_early(5, FUA)], [true, false, false]);
     let fast_zero = nbd::from_client(&header(true, ZERO, 1 << 4, 0, 0..512)).unwrap();
     assert_eq!((fast_zero.0.unwrap().command, fast_zero.1), (Command::Other, 0));
+}
+
+#[test]
+fn sk11_a_change_that_waits_holds_up_only_those_in_its_way() {
+    let mut world = World { cache: negotiated(5), ..World::default() };
+    for (kind, block) in [(WRITE, 0), (ZERO, 1), (WRITE, 2), (WRITE, 4), (WRITE, 8)] {
+        world.ask(kind, 0, block..block + 1);
+        world.pump();
+    }
+    let served =
+        |world: &World| Vec::from_iter(world.server.iter().map(|open| open.1.blocks.start));
+    assert_eq!(served(&world), [0, 4, 8]);
+    world.serve(0, false).unwrap();
+    world.pump();
+    assert_eq!(served(&world), [4, 8, 1]);
 }
 
 /// The writes a second of a client that always has 16 in flight, and the longest that a flush would have
