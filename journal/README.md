@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Where a drain's time goes at 100 Gbit/s](a-drain-at-100-gbit.md): the roofline, the passes over each byte, and two aims that are missed.
 - [A move's bulk streams serve the next](kept-streams.md), and [a retry sends only what differs](resuming-a-failed-attempt.md).
 - [Where a drain's CPU time goes](cpu-time-of-a-drain.md) on a Zen 3, and why fewer handshakes do not shorten it.
+- [A link behind a policer](behind-a-policer.md), and [what a destination's death costs a drain](a-destination-dies-in-a-drain.md).
 - [The urgent path](urgent-path.md), and [both ports of a bond](bonds.md).
 - [Where the processor time goes](cpu.md), and [the page path at 100 Gbit/s](page-path.md): what each change gained, and the bars that are missed.
 - [A domain's fixed costs](a-domains-fixed-costs.md): each step's time, QEMU's monitor, and two gains that were not safe.
@@ -765,5 +766,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A cancelled move's copy in a device starts, if the guest is defined there later](bug-defined-after-a-cancel.md).
 - [A mount that only the destination has within a virtiofs share is not seen](bug-mount-on-the-destination.md).
 - [A read-only virtiofs share with only directories at its top was refused](bug-share-of-directories.md).
+- [R7-LM8, R7-LM5](bug-small-writes-on-a-slow-path.md). On a slow path each small write cost 64 KiB, or waited behind 16 MiB.
+- [SK11](bug-busy-disk-is-outpaced.md). A move of a busy local disk failed as outpaced.
+- [Thirty hosts into one slow link](bug-many-hosts-into-a-slow-link.md) overran it, and their destination.
 - [A dry run's probe barred a copy ahead](bug-probe-counts-as-a-user.md).
 - [A domain that only a newer release's engine carries never goes to a host of an older one](bug-refusal-of-an-older-engine.md).

@@ -17,11 +17,11 @@ Any QEMU also drains all requests then, and the mirror had 16 MiB in flight.
 
 Guests on a slow link then still stood for up to 7 s. Their writes were waiting for their copies, while an older move kept theirs off the link. Such a move now goes ahead of others, as a suspended guest's does.
 
-**Still open.** Four runs then had longest stops of 1.4, 2.3, 2.7 and 6.9 s, on a busy machine. In the two that were traced, the longest fell where two such moves overlapped, and the younger waited. Its write also queues behind the mirror's 16 MiB, since the buffer is chosen before the seeding has measured the path.
-Untried: to choose it at the mirror's start, and to let such moves share the link.
+Four runs then had longest stops of 1.4, 2.3, 2.7 and 6.9 s, on a busy machine. In the two that were traced, the longest fell where two such moves overlapped, and the younger waited. Its write also queues behind the mirror's 16 MiB, since the buffer is chosen before the seeding has measured the path.
+It is now [chosen at the mirror's start](bug-small-writes-on-a-slow-path.md).
 
 An export on a filter node of decant's own was considered. That node must go in the end too, by the same path.
 
 **Cost.** Under QEMU 8.2.3 to 10.0, such a disk is copied in its move, and not ahead of it.
 
-**Test.** `disks/export-beside-a-job.sh`, whose three cases each fail without the fix. `disks/stands-still-in-precopy.sh` is expected to fail for what is open, in those runs in which the moves overlap.
+**Test.** `disks/export-beside-a-job.sh`, whose three cases each fail without the fix.

@@ -358,8 +358,6 @@ class SeededMove(Move):
         for host in self.hosts.values():
             host.on_message = host.on_call = lambda _: None
         self.destination.slow_writes(False)
-        # Before QEMU 8.2 nothing slows a guest that outpaces its copy, so there slow storage is a fault.
-        self.outcome.was_disturbed |= self.plan.has_slow_writes and SUITE.startswith("bookworm") and "faster than they are copied" in self.said
         if any(kind == "tenant resize" and command.returncode == 0 for kind, command in self.commands):
             self.domain.note_resize(self.resized)
 

@@ -75,7 +75,7 @@ def draw_stories(rng: random.Random, moves: int) -> Iterator[Story]:
     """Of a domain's six moves, three have faults, one of the others ends in a power cut, and three follow a copy ahead. The last ends in a restart."""
     kinds = deck(rng, [kind for kind in [*KINDS, "raw", "qcow2", "a volume"] if HAS_SECRETS or "LUKS" not in kind])
     faults, moments, befores = deck(rng, FAULTS * 2 + COMMANDS), deck(rng, MOMENTS), deck(rng, EVENTS + MEDDLING * 2 + MISHAPS)
-    # Before QEMU 8.2 a move fails if its guest outpaces the mirror.
+    # Before QEMU 8.2 a guest that outpaces the mirror is throttled, which takes long.
     modes = deck(rng, list("wwn" if SUITE.startswith("bookworm") else "wwnh"))
 
     extras = deck(rng, ["", "", "", "", "", FILTER, FILTER, IO_THREAD])

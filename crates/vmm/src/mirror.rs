@@ -23,14 +23,15 @@ pub struct MirrorFigures {
     pub is_in_step: bool,
     /// Whether each of the guest's writes waits for its copy. That lasts until the move ends.
     pub blocks_writes: bool,
+    /// For what part of the time the vCPUs should be stopped, since the VMM cannot make writes wait.
+    pub throttle_percent: u8,
 }
 
 /// The source's end. [`Vmm::save`](crate::Vmm::save) completes the copies, and fails unless they are
 /// whole. [`Vmm::resume`](crate::Vmm::resume) abandons them.
 pub trait DiskMirror: Send + Sync {
-    /// Starts to copy what the destination's `invitation` asks for. `rate` is what the link gives the
-    /// move, in bytes a second, if that is known.
-    fn start(&self, invitation: &Invitation, rate: Option<u64>) -> Result<(), Error>;
+    /// Starts to copy what the destination's `invitation` asks for.
+    fn start(&self, invitation: &Invitation) -> Result<(), Error>;
 
     /// Call it several times a second, until the pause. It fails if the copies cannot become whole.
     fn poll(&self, limits: MirrorLimits) -> Result<MirrorFigures, Error>;

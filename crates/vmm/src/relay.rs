@@ -20,6 +20,9 @@ pub trait Relay: Send + Sync {
     /// that cannot be connected fails the move.
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), Error>;
 
+    /// What the link gives the move just now, in bytes a second, if that is known.
+    fn rate(&self) -> Option<u64>;
+
     /// From now on, each new stream of [`Service::Nbd`] has its writes answered before the destination has
     /// them, as by a write-back cache. A flush on that stream waits for them. If one is lost, this relay closes,
     /// and the move fails.

@@ -539,8 +539,8 @@ impl StreamSender for Departure {
 }
 
 impl DiskMirror for Departure {
-    fn start(&self, invitation: &Invitation, rate: Option<u64>) -> Result<(), Error> {
-        self.mirror.start(&self.copy, (self.relay()?, rate), invitation, &self.hashed_files())
+    fn start(&self, invitation: &Invitation) -> Result<(), Error> {
+        self.mirror.start(&self.copy, self.relay()?, invitation, &self.hashed_files())
     }
 
     fn poll(&self, limits: MirrorLimits) -> Result<MirrorFigures, Error> {

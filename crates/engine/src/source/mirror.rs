@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use crossbeam_channel::{RecvTimeoutError, Sender};
 use decant_core::timeout::TICK;
-use decant_protocol::cast::floor;
 use decant_vmm::{DiskMirror, Invitation, MirrorFigures, MirrorLimits, Vmm};
 use parking_lot::Mutex;
 
 use super::dialer::Dialer;
 use super::outbox::Outbox;
+use super::throttle::Throttle;
 use crate::Error;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -34,19 +34,28 @@ impl Mirror {
     pub fn start(
         dialer: &Arc<Dialer>,
         vmm: &Arc<dyn Vmm>,
+        throttle: &Arc<Throttle>,
         invitation: Option<Invitation>,
     ) -> Result<Option<Self>, Error> {
         let Some(mirror) = vmm.disk_mirror() else { return Ok(None) };
-        let rates = [dialer.this.parameters().bandwidth, dialer.flow.rate().map(floor)];
-        mirror.start(&invitation.unwrap_or_default(), rates.into_iter().flatten().min())?;
+        mirror.start(&invitation.unwrap_or_default())?;
         let (wanted, is_wanted) = crossbeam_channel::bounded(0);
         let latest = Arc::new(Mutex::new(Ok(MirrorFigures::default())));
         let (polled, vmm, shown) = (dialer.clone(), vmm.clone(), latest.clone());
+        let (throttle, mut throttled_percent) = (throttle.clone(), 0);
         let thread = decant_threads::spawn("mirror", move || {
             while let Some(mirror) = vmm.disk_mirror().filter(|_| shown.lock().is_ok())
                 && is_wanted.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
             {
                 let figures = poll(&polled, mirror);
+                let wanted = figures.as_ref().map_or(0, |figures| figures.throttle_percent);
+                let percent = wanted.min(polled.this.parameters().max_throttle_percent);
+                // If the VMM refuses, the copies fail as outpaced.
+                if std::mem::replace(&mut throttled_percent, percent) != percent
+                    && let Err(error) = throttle.set_for_disks(percent)
+                {
+                    tracing::warn!(%error, "cannot slow a guest that outpaces its disks' copies");
+                }
                 *shown.lock() = figures;
             }
         })?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use decant_core::Carrier;
 use decant_hold::Point;
-use decant_protocol::cast::narrow;
+use decant_protocol::cast::{floor, narrow};
 use decant_protocol::frame::HEADER_BYTES;
 use decant_protocol::handshake::Lane;
 use decant_protocol::relay::{MAX_BODY_BYTES, Service};
@@ -113,6 +113,11 @@ impl decant_vmm::Relay for Relay {
 
     fn serve(&self, service: Service, listener: UnixListener) -> Result<(), decant_vmm::Error> {
         self.listen(service, listener).map_err(unreached)
+    }
+
+    fn rate(&self) -> Option<u64> {
+        let dialer = self.dialer.upgrade()?;
+        dialer.this.parameters().bandwidth.into_iter().chain(dialer.flow.rate().map(floor)).min()
     }
 
     fn answer_writes_early(&self, cluster_bytes: Option<u64>) {

@@ -458,7 +458,9 @@ impl Runner {
                 precopy::run(&dialer, &outbox, &machine, control, &throttle, deltas, guest)
             };
             let chosen = outbox.dirty_log().choose_tracker(can_audit);
-            match chosen.and_then(|()| Mirror::start(&dialer, &guest.vmm, invitation)).and_then(run)
+            match chosen
+                .and_then(|()| Mirror::start(&dialer, &guest.vmm, &throttle, invitation))
+                .and_then(run)
             {
                 Ok(reason) => {
                     this.stats(|stats| stats.switchover_reason = Some(reason));

@@ -1,4 +1,4 @@
-//! The leaving guest's auto-converge throttle. Precopy sets it, the state machine lifts and ends it,
+//! The leaving guest's auto-converge throttle. Precopy and the copies of disks set it, the state machine lifts and ends it,
 //! and the statistics show it.
 
 use std::sync::Arc;
@@ -12,6 +12,8 @@ pub struct Throttle {
     this: Move,
     /// Never held over a call to the VMM, so that nothing can delay [`end`](Self::end).
     state: Mutex<State>,
+    /// Held over each request, so that the VMM gets only one throttle.
+    turn: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -19,18 +21,29 @@ struct State {
     /// `None` once the throttle has been ended.
     vmm: Option<Arc<dyn Vmm>>,
     active: Option<decant_vmm::Throttle>,
-    /// What precopy asks for.
-    percent: u8,
+    /// What precopy asks for, and what the copies of disks do. The higher holds.
+    for_pages: u8,
+    for_disks: u8,
     is_lifted: bool,
 }
 
 impl Throttle {
     pub fn new(this: Move, vmm: Option<Arc<dyn Vmm>>) -> Self {
-        Self { this, state: Mutex::new(State { vmm, ..State::default() }) }
+        Self { this, state: Mutex::new(State { vmm, ..State::default() }), turn: Mutex::default() }
     }
 
     /// Keeps the guest stopped for `percent` of the time. After [`end`](Self::end) it does nothing.
     pub fn set(&self, percent: u8) -> Result<(), Error> {
+        self.request(percent, |state| &mut state.for_pages)
+    }
+
+    /// The same for a guest that outpaces the copies of its disks.
+    pub fn set_for_disks(&self, percent: u8) -> Result<(), Error> {
+        self.request(percent, |state| &mut state.for_disks)
+    }
+
+    fn request(&self, percent: u8, field: fn(&mut State) -> &mut u8) -> Result<(), Error> {
+        let _turn = self.turn.lock();
         let unstarted = {
             let state = self.state.lock();
             state.vmm.clone().filter(|_| percent > 0 && state.active.is_none())
@@ -40,7 +53,8 @@ impl Throttle {
         })?;
         self.change(|state| {
             if state.vmm.is_some() {
-                (state.active, state.percent) = (started.or(state.active.take()), percent);
+                state.active = started.or(state.active.take());
+                *field(state) = percent;
             }
         });
         Ok(())
@@ -59,7 +73,7 @@ impl Throttle {
     fn change(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         change(&mut state);
-        let percent = if state.is_lifted { 0 } else { state.percent };
+        let percent = if state.is_lifted { 0 } else { state.for_pages.max(state.for_disks) };
         state.active.iter().for_each(|active| active.set(percent));
         self.this.stats(|stats| {
             stats.throttle_percent = percent;

@@ -9,6 +9,7 @@ use decant_libvirt::{Connection, Domain, Error};
 use decant_vmm::{Process, Relay, Service};
 use serde_json::{Value, json};
 
+use super::buffer::Buffer;
 use super::machine::{Command, Job, JobState, next_in_clearing};
 use crate::carrier::confinement::Confinement;
 use crate::carrier::sockets::Sockets;
@@ -21,16 +22,6 @@ pub const MONITOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// A job ends at once when its connection is cut, unless it waits for the source's own storage.
 const CLEARING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The unit in which a job tracks and copies a whole disk, and lends out its buffer.
-const CHUNK_BYTES: u64 = 64 << 10;
-
-/// All that a job can have in flight: 16 requests of 1 MiB.
-const FULL_BUFFER_BYTES: u64 = 16 << 20;
-
-/// Any drain waits for what is in flight, with the guest frozen. Below this many bytes a second, a
-/// full buffer would make that over half a second.
-const FULL_BUFFER_RATE: u64 = FULL_BUFFER_BYTES * 2;
-
 /// QEMU's version: major, minor and micro.
 pub type Version = (u64, u64, u64);
 
@@ -39,8 +30,8 @@ pub type Version = (u64, u64, u64);
 pub struct Manner {
     pub is_top_only: bool,
     may_punch_holes: bool,
-    /// Set if it copies only later writes: its chunk on a fast link.
-    seeded_chunk_bytes: Option<u64>,
+    /// Whether it copies only later writes.
+    is_seeded: bool,
 }
 
 impl Manner {
@@ -55,18 +46,16 @@ impl Manner {
             is_top_only: has_base && !misses_writes,
             // QEMU skips that listing if it may not punch holes, and from 10.1 on if it may.
             may_punch_holes: !misses_writes || version >= (10, 1, 0),
-            seeded_chunk_bytes: None,
+            is_seeded: false,
         }
     }
 
     /// For a copy that has been seeded.
-    pub fn seeded(chunk_bytes: u64) -> Self {
-        Self { is_top_only: false, may_punch_holes: true, seeded_chunk_bytes: Some(chunk_bytes) }
-    }
+    pub const SEEDED: Self = Self { is_top_only: false, may_punch_holes: true, is_seeded: true };
 
     fn sync(self) -> &'static str {
         match self {
-            Self { seeded_chunk_bytes: Some(_), .. } => "none",
+            Self { is_seeded: true, .. } => "none",
             Self { is_top_only: true, .. } => "top",
             Self { .. } => "full",
         }
@@ -89,8 +78,6 @@ pub struct Starter {
     pub aliases: Vec<String>,
     /// Whether an I/O thread serves any of them.
     pub has_io_thread: bool,
-    /// What the link gives the move, in bytes a second, if that is known.
-    pub rate: Option<u64>,
     /// The largest of the copies' clusters, if all are known.
     pub cluster_bytes: Option<u64>,
 }
@@ -104,24 +91,28 @@ impl Starter {
         self.aliases.len()
     }
 
+    /// What the link gives each job just now, in bytes a second, if that is known.
+    pub fn rate(&self) -> Option<u64> {
+        Some(self.relay.rate()? / self.count() as u64)
+    }
+
     /// Starts a job on each disk's node.
-    pub fn start_jobs(&mut self, sources: &[(String, Manner)]) -> Result<(), String> {
+    pub fn start_jobs(&mut self, sources: &[(String, Manner, Buffer)]) -> Result<(), String> {
         let confinement = Confinement::of_host(&mut self.monitor).map_err(|it| it.to_string())?;
         self.relay.answer_writes_early(self.cluster_bytes);
         // The socket goes when this returns, so QEMU cannot reconnect after a cut.
         let sockets = Sockets::listen(&[Service::Nbd], (&self.qemu, confinement), &*self.relay)
             .map_err(|error| error.to_string())?;
-        let rate = self.rate.map(|rate| rate / sources.len() as u64);
         let mut jobs = Jobs(&mut self.monitor, &self.domain);
         let mut start = || {
             let on_error = on_error(jobs.version()?, self.has_io_thread);
             // The nodes come first, since adding one may wait for the requests of a job.
-            for (index, (alias, (_, manner))) in self.aliases.iter().zip(sources).enumerate() {
+            for (index, (alias, (_, manner, _))) in self.aliases.iter().zip(sources).enumerate() {
                 jobs.add_node((index, alias), *manner, sockets.path(Service::Nbd))?;
             }
             let mut all = sources.iter().enumerate();
-            all.try_for_each(|(index, (node, manner))| {
-                jobs.start((index, node), *manner, rate, on_error)
+            all.try_for_each(|(index, (node, manner, buffer))| {
+                jobs.start((index, node), *manner, *buffer, on_error)
             })
         };
         start().map_err(|error| explain(&error))
@@ -164,24 +155,20 @@ impl Jobs<'_> {
         self.qmp("blockdev-add", node).map(drop)
     }
 
-    /// `rate` is what the link gives this job, in bytes a second, if that is known.
     pub fn start(
         &mut self,
         (index, node): (usize, &str),
         manner: Manner,
-        rate: Option<u64>,
+        buffer: Buffer,
         on_error: &str,
     ) -> Result<(), Error> {
-        let buffer_bytes = buffer_bytes(rate);
-        // With one chunk in flight, small ones would make a long RTT worse.
-        let chunk_bytes = manner.seeded_chunk_bytes.filter(|_| buffer_bytes > CHUNK_BYTES);
         let job = json!({
             "job-id": name(index),
             "device": node,
             "target": name(index),
             "sync": manner.sync(),
-            "granularity": chunk_bytes.unwrap_or(CHUNK_BYTES),
-            "buf-size": buffer_bytes,
+            "granularity": buffer.chunk_bytes,
+            "buf-size": buffer.bytes,
             // Its error must be seen, and libvirt passes on no event of a job that is not its own.
             "auto-dismiss": false,
             "on-source-error": on_error,
@@ -244,12 +231,6 @@ impl Jobs<'_> {
     fn qmp(&mut self, command: &str, arguments: Value) -> Result<Value, Error> {
         self.0.qmp(self.1, command, arguments)
     }
-}
-
-/// QEMU crashes if a job ends while one of its requests waits for room in the buffer. None ever waits
-/// if the buffer holds all of them, or only one chunk. With any size in between, some do.
-fn buffer_bytes(rate: Option<u64>) -> u64 {
-    if rate.is_some_and(|it| it < FULL_BUFFER_RATE) { CHUNK_BYTES } else { FULL_BUFFER_BYTES }
 }
 
 /// What a job does at an error. A pause waits for the job's requests, so one that fails ends just then. An older

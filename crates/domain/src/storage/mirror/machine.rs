@@ -24,6 +24,10 @@ const COPIED_PER_GAIN: u64 = 8;
 /// A mirror that cannot slow the guest fails after this many such windows, with no new low between.
 const MAX_OUTPACED_WINDOWS: u8 = 10;
 
+/// Where writes cannot be blocked, each such window halves the speed of the vCPUs, at most so many times. Each
+/// [`WINDOW`] for which the mirror stays in step doubles it.
+const MAX_HALVINGS: u8 = 6;
+
 /// How long a backlog may stand still, while the guest's writes or a drain may be waiting for it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -81,9 +85,8 @@ pub enum Failure {
     #[error("nothing was copied for {0:?}; check the link and both hosts' storage")]
     Stalled(Duration),
     #[error(
-        "the guest writes to them faster than they are copied; allow throttling, which needs \
-         QEMU 8.2 for disks (in 10.1 and 10.2, at least 10.1.5 and 10.2.2), or more bandwidth, or say \
-         `virsh suspend` during the move, and `resume` after it"
+        "the guest writes to them faster than they are copied; allow more throttling or more \
+         bandwidth, or say `virsh suspend` during the move, and `resume` after it"
     )]
     Outpaced,
 }
@@ -119,6 +122,9 @@ pub struct Machine {
     outpaced_windows: u8,
     /// At the end of any window since the mirror last caught up.
     lowest_backlog: Option<u64>,
+    /// Of the vCPUs' speed, and for how long the mirror has been in step at that speed.
+    halvings: u8,
+    calm_for: Duration,
 }
 
 /// The figures at a window's start, and its age.
@@ -165,6 +171,11 @@ impl Machine {
     /// Whether each of the guest's writes waits for its copy.
     pub fn blocks_writes(&self) -> bool {
         self.writes == Writes::Blocked
+    }
+
+    /// For what part of the time the vCPUs should be stopped.
+    pub fn throttle_percent(&self) -> u8 {
+        100 - (100 >> self.halvings)
     }
 
     /// Whether the destination has all that the guest has written, and has flushed it.
@@ -225,6 +236,7 @@ impl Machine {
             self.in_step_for = self.in_step_for.saturating_sub(gap);
             self.window.age += gap;
         }
+        self.ease_throttle(gap);
         if is_ready && jobs.iter().all(|it| it.backlog == 0) {
             self.stalled_for = Duration::ZERO;
         } else if is_ready || self.writes == Writes::Blocked {
@@ -236,6 +248,14 @@ impl Machine {
             return Ok(None);
         }
         self.end_window(now, limits)
+    }
+
+    fn ease_throttle(&mut self, gap: Duration) {
+        let is_calm = self.halvings > 0 && self.is_in_step();
+        self.calm_for = if is_calm { self.calm_for + gap } else { Duration::ZERO };
+        if self.calm_for >= WINDOW {
+            (self.halvings, self.calm_for) = (self.halvings - 1, Duration::ZERO);
+        }
     }
 
     fn end_window(
@@ -263,6 +283,9 @@ impl Machine {
             }
             // The backlog can no longer grow.
             Writes::Blocked => {}
+            Writes::Unblockable if limits.may_slow_guest && self.halvings < MAX_HALVINGS => {
+                self.halvings += 1;
+            }
             _ if limits.is_supervised => {}
             _ => self.outpaced_windows += 1,
         }
@@ -318,7 +341,8 @@ mod tests {
             Job { state: JobState::Copying, copied: 0, backlog: 1000 * MIB, is_held: false };
         for _ in 0..36_000 {
             if !is_blocked {
-                job.backlog = job.backlog.max((job.backlog + writes * MIB).min(500 * MIB));
+                let written = writes * MIB * u64::from(100 - machine.throttle_percent()) / 100;
+                job.backlog = job.backlog.max((job.backlog + written).min(500 * MIB));
             }
             let step = job.backlog.min(link * MIB);
             (job.copied, job.backlog) = (job.copied + step, job.backlog - step);
@@ -345,8 +369,25 @@ mod tests {
     }
 
     #[test]
+    fn sk11_a_fast_writer_whose_writes_cannot_be_blocked_is_throttled() {
+        assert_eq!(copy((2, 3), THROTTLING, false), Ok(Some(false)));
+        assert_eq!(copy((2, 60), THROTTLING, false), Ok(Some(false)));
+    }
+
+    #[test]
+    fn the_throttle_eases_while_the_mirror_stays_in_step() {
+        let mut machine = Machine { halvings: 2, ..Machine::default() };
+        let job = [Some(Job { state: JobState::Ready, copied: MIB, backlog: 0, is_held: false })];
+        let percents = [(); 3].map(|()| {
+            machine.on_jobs(&job, WINDOW, THROTTLING).unwrap();
+            machine.throttle_percent()
+        });
+        assert_eq!(percents, [50, 0, 0]);
+    }
+
+    #[test]
     fn a_fast_writer_that_cannot_be_slowed_fails_its_move_unless_a_caller_decides() {
-        assert_eq!(copy((2, 3), THROTTLING, false), Err(Failure::Outpaced));
+        assert_eq!(copy((2, 300), THROTTLING, false), Err(Failure::Outpaced));
         assert_eq!(copy((2, 3), NO_THROTTLING, true), Err(Failure::Outpaced));
         let supervised = MirrorLimits { is_supervised: true, ..NO_THROTTLING };
         assert_eq!(copy((2, 3), supervised, true), Ok(None));

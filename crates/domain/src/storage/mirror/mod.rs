@@ -9,6 +9,7 @@
 //! commit can follow a copy that is not whole. libvirt knows nothing of them: whoever lets the guest
 //! stay must clear them.
 
+pub(crate) mod buffer;
 pub(crate) mod exports;
 pub(crate) mod jobs;
 mod machine;
@@ -35,6 +36,7 @@ use decant_vmm::{Error, Invitation, MirrorFigures, MirrorLimits, Relay};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use self::buffer::Buffer;
 use self::jobs::{Jobs, MONITOR_TIMEOUT, Manner, Starter, Version, explain};
 use self::machine::{Command, MAX_GAP, Machine};
 use self::other_writers::OtherWriters;
@@ -129,11 +131,10 @@ impl Mirror {
         Self { disks, outlines, state: State::Unstarted.into(), images, other_writers }
     }
 
-    /// `rate` is what the link gives the move, in bytes a second, if that is known.
     pub fn start(
         &self,
         copy: &DomainCopy,
-        (relay, rate): (&Arc<dyn Relay>, Option<u64>),
+        relay: &Arc<dyn Relay>,
         invitation: &Invitation,
         hashed: &[Stat],
     ) -> Result<(), Error> {
@@ -171,7 +172,6 @@ impl Mirror {
             relay: relay.clone(),
             aliases: self.disks.iter().map(|disk| disk.alias.clone()).collect(),
             has_io_thread: self.disks.iter().any(|disk| disk.io_thread.is_some()),
-            rate,
             cluster_bytes: (awaited.values())
                 .try_fold(1, |largest: u64, copy| Some(largest.max(copy.cluster_bytes?))),
         };
@@ -194,6 +194,7 @@ impl Mirror {
             *state = State::Seeding((seeder, copy.connect(ACTION)?, version).into());
             return Ok(());
         }
+        let buffer = Buffer::for_whole_disk(starter.rate());
         let source = |disk: &Disk| {
             // An overlay that awaits a seed may have been laid out.
             let awaited = &awaited[&disk.target];
@@ -204,7 +205,7 @@ impl Mirror {
             {
                 check_whole_read((disk, &path)).map_err(decant_libvirt::Error::Monitor)?;
             }
-            Ok((starter.jobs().node_of(&disk.alias)?, manner))
+            Ok((starter.jobs().node_of(&disk.alias)?, manner, buffer))
         };
         let sources: Result<Vec<_>, _> = self.disks.iter().map(source).collect();
         starter
@@ -370,7 +371,7 @@ impl Running {
                     tracing::info!("the guest outpaces its disks' copies, and now waits for them");
                 }
                 (Command::BlockWrites, Err(decant_libvirt::Error::Monitor(why))) => {
-                    tracing::warn!(why, "the guest outpaces its disks' copies, and is not slowed");
+                    tracing::info!(why, "the guest outpaces its disks' copies, so it is throttled");
                     self.machine.on_unblockable();
                 }
                 (_, outcome) => outcome.map_err(|it| failed(&explain(&it)))?,
@@ -385,7 +386,8 @@ impl Running {
             return Ok(MirrorFigures { remaining, ..Default::default() });
         }
         let (is_in_step, blocks_writes) = (self.machine.is_in_step(), self.machine.blocks_writes());
-        Ok(MirrorFigures { remaining, is_in_step, blocks_writes })
+        let throttle_percent = self.machine.throttle_percent();
+        Ok(MirrorFigures { remaining, is_in_step, blocks_writes, throttle_percent })
     }
 }
 

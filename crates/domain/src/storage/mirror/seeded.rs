@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use decant_vmm::blocks::{Outflow, Progress};
 use decant_vmm::{MirrorFigures, MirrorLimits};
 
+use super::buffer::Buffer;
 use super::jobs::{Manner, Starter, explain};
 use super::machine::{BULK_STALL_TIMEOUT, Failure, JobState, MAX_GAP};
 use crate::storage::seed::error::SeedError;
 use crate::storage::seed::machine::MirrorSigns;
 use crate::storage::seed::source::{End, Holds, Seeding, Successor};
-use crate::storage::seed::tap::{Node, chunk_bytes};
+use crate::storage::seed::tap::Node;
 
 /// The thread that seeds, and what has been seen of its flow. Dropping it cancels that.
 pub(super) struct Seeder {
@@ -72,9 +73,14 @@ impl Drop for Seeder {
 }
 
 impl Successor for Starter {
-    fn start(&mut self, nodes: &[Node]) -> Result<(), SeedError> {
-        let source = |node: &Node| (node.name.clone(), Manner::seeded(chunk_bytes(node.bytes)));
-        self.start_jobs(&Vec::from_iter(nodes.iter().map(source))).map_err(SeedError::Mirror)
+    fn rate(&self) -> Option<u64> {
+        Starter::rate(self)
+    }
+
+    fn start(&mut self, nodes: &[Node], buffers: &[Buffer]) -> Result<(), SeedError> {
+        let source = |(node, &buffer): (&Node, _)| (node.name.clone(), Manner::SEEDED, buffer);
+        let sources = Vec::from_iter(nodes.iter().zip(buffers).map(source));
+        self.start_jobs(&sources).map_err(SeedError::Mirror)
     }
 
     fn look(&mut self) -> Result<MirrorSigns, SeedError> {

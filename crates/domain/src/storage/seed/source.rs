@@ -20,12 +20,13 @@ use parking_lot::Mutex;
 use serde_json::json;
 
 use super::error::SeedError;
-use super::machine::{Answer, Bug, Machine, MirrorSigns, Step};
+use super::machine::{Answer, Bug, Machine, MirrorSigns, Slot, Step};
 use super::reader::Reader;
 use super::tap::{self, Node, Tap};
 use crate::Libvirt;
 use crate::inventory::open_images::recorded_files;
 use crate::storage::filters::{image_bytes, image_node};
+use crate::storage::mirror::buffer::{Buffer, Written};
 use crate::storage::mirror::jobs::is_drive_of;
 use crate::storage::nbd::{Context, Pool};
 use crate::storage::nbd_server::{ExportError, aborts_in_io_threads, hangs_beside_jobs};
@@ -74,8 +75,11 @@ pub(crate) enum End<'a> {
 
 /// The mirror, as a seeding drives it.
 pub(crate) trait Successor {
+    /// What the link would give each job, in bytes a second, if that is known.
+    fn rate(&self) -> Option<u64>;
+
     /// Starts a job for each node, which copies only later writes.
-    fn start(&mut self, nodes: &[Node]) -> Result<(), SeedError>;
+    fn start(&mut self, nodes: &[Node], buffers: &[Buffer]) -> Result<(), SeedError>;
 
     /// It fails if a job has ended.
     fn look(&mut self) -> Result<MirrorSigns, SeedError>;
@@ -166,10 +170,14 @@ impl Seeding {
         let mut machine = Machine::new(matches!(end, End::Mirror(_)), Bug::armed());
         let (mut listed, mut is_checked) = (Vec::new(), Sabotage::SeedReadsCache.is_on());
         let (mut step_began, mut looked_at) = (Instant::now(), Instant::now());
+        let mut recording = (Slot::A, Instant::now());
         while let Some(step) = machine.step() {
             let mut answer = Answer::Done;
             match (step, &mut end) {
-                (Step::Record(slot), _) => tap.record(slot.name())?,
+                (Step::Record(slot), _) => {
+                    tap.record(slot.name())?;
+                    recording = (slot, Instant::now());
+                }
                 (Step::Map | Step::List(_), _) => {
                     let list = |disk| match step {
                         Step::List(slot) => self.list(disk, &Holds::Recorded(slot.name().into())),
@@ -197,7 +205,8 @@ impl Seeding {
                     tap.record(name).and_then(|()| tap.merge(slot.name(), name))?;
                 }
                 (Step::StartMirror, End::Mirror(mirror)) => {
-                    tap.session().and_then(|_session| mirror.start(&tap.nodes))?;
+                    let buffers = self.choose_buffers(mirror.rate(), recording)?;
+                    tap.session().and_then(|_session| mirror.start(&tap.nodes, &buffers))?;
                 }
                 (Step::Hold | Step::Release, End::Mirror(mirror)) => {
                     tap.session().and_then(|_session| mirror.set_held(step == Step::Hold))?;
@@ -220,6 +229,24 @@ impl Seeding {
             }
         }
         tap.finish()
+    }
+
+    /// For each disk's job, by what the bitmaps in that `slot` have recorded `since` they were added.
+    fn choose_buffers(
+        &self,
+        rate: Option<u64>,
+        (slot, since): (Slot, Instant),
+    ) -> Result<Vec<Buffer>, SeedError> {
+        let choose = |(disk, node): (usize, &Node)| {
+            let written = || {
+                let ranges = self.tap.dirty(disk, slot.name());
+                ranges.map(|ranges| Written { ranges, during: since.elapsed() })
+            };
+            let buffer = Buffer::for_later_writes(rate, tap::chunk_bytes(node.bytes), written)?;
+            tracing::debug!(vm = self.domain.name, disk, rate, ?buffer, "chose a mirror's buffer");
+            Ok(buffer)
+        };
+        self.tap.nodes.iter().enumerate().map(choose).collect()
     }
 
     /// Stops QEMU's NBD server whenever the `pass` does not use it. With no job held, a tenant's backup may
