@@ -20,6 +20,9 @@ No later packet shows that loss, so the stream waits for its RTO of 200 ms. All 
 
 20 ms is under the 40 ms for which a peer may delay an ACK, so it would send packets again on a sound link. The worse run at 10 Mbit/s kept its link full, and spent that on more rounds of precopy.
 
+**Disks.** These policers are a `tbf` with room for two packets. Three domains with scattered writes, whose data needs 11 s of 100 Mbit/s, took 21 s, against 17.5 s with a queue, and 46 s before this and [the mirror's fix](bug-small-writes-on-a-slow-path.md).
+Two with 256 MiB each, which need 4.5 s of 1 Gbit/s, took 16.6 s. Their first passes had 0.9 of the link, and the rest about 0.4. That was not traced; a mirror has only one connection.
+
 **Not done.** Pacing to the policer's rate would end the losses, which are a tenth to two fifths of what is sent. It needs an estimate of that rate which no other loss can lower.
 And a source behind its own policer takes each path for a slow one. At 100 Mbit/s to four hosts the planner then redirected 13 moves of 12 VMs, which cost 14% more bytes.
 

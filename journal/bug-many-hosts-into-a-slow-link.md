@@ -22,6 +22,7 @@ With all hosts on one machine those took its cores. At a load of 150, 34 of 84 m
 
 **Cost.** Four hosts whose moves are limited to a trickle by `--bandwidth` keep a drain's moves off that destination until one has ended.
 
-**Not reproduced.** The same test saw 24 busy domains from two hosts use 0.6 of 100 Mbit/s. With 24 busy VMs of 16 MiB, and no libvirt, the link was full from the eighth second on. That drain took 48 s for 523 MiB, of which the link needs 44.
+**Not reproduced.** The same test saw 24 busy domains from two hosts use 0.6 of 100 Mbit/s. Before this fix, 24 busy VMs of 16 MiB kept such a link full from the eighth second on, and took 48 s for 523 MiB.
+After it, 24 busy domains used 0.89 to 0.97 of it from the sixth second on, and took 39 s for 386 MiB on the wire. The fix does nothing for two hosts, so that test's machine was probably the limit.
 
 **Test.** `only_a_few_hosts_send_into_one_slow_link_at_once`, in `planner/tests.rs`.

@@ -166,7 +166,7 @@ Two second readings, with no run, found these. They are still looser.
 | `is_compared_after` | Repeated comparisons, and one by a refresh before the move |
 | `a_lent_seed_is_taken_back_before_any_other_use` | Its assertion of `Use::Forbidden` is gone, and `Loan::examine` has none. |
 | `files/blocks.py` | Zeros over flushed data, for any unflushed write of several blocks among subclusters |
-| `files/seeded_move.py` | A failed copy ahead if the destination has a definition or the disk an I/O thread, and SK11 |
+| `files/seeded_move.py` | A failed copy ahead if the destination has a definition or the disk an I/O thread |
 | `files/seeds.py`, `files/writer.c` | A domain with a shared device gets no power cut. The guest flushes a quarter as often. |
 | `files/state-copies.py lost-power`, `unseen-writes.sh` | The destination is removed first, so its own clean-up is not tested. |
 | `late-undefine.sh`, `saved-then-old-disk.sh` | The destination has no hook. |

@@ -210,4 +210,4 @@ About 160 moves had a LUKS disk, 210 a power cut, 80 a full disk, 620 a destinat
 After their fixes, the moves that had shown SK1 passed 21 of 21 times on the three QEMUs, and those of SK3 and SK9 passed 2 of 2 and 4 of 4.
 
 **A cost.** With slow storage on QEMU 7.2, 6 of 20 moves of a busy qcow2 disk failed on f9563865, since the guest outpaced its copy. The others took 7 to 21 s, and no block was wrong.
-On 9ddefed3 none of 14 failed so, and those that were right took 3 to 7 s. The two were not run side by side. SD10's fix, which makes zeros wait for their cluster, is the likely cause. The soak allows that ending there, and only with slow storage.
+On 9ddefed3 none of 14 failed so, and those that were right took 3 to 7 s. The two were not run side by side. SD10's fix, which makes zeros wait for their cluster, is the likely cause. That was [SK11](bug-busy-disk-is-outpaced.md).
