@@ -1,6 +1,7 @@
 //! Crash recovery: rebuilds the host's state from the last agent's records and the living VMMs.
 //! A VM counts as running only if its VMM is alive, whatever its record says.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -47,12 +48,15 @@ pub fn recover(
     host.set_knows_domains(libvirt.is_none());
     libvirt.into_iter().for_each(Libvirt::remove_left_ram_files);
     let mut accounted_for = Vec::new();
+    // One look serves all: every domain that has arrived needs it, and it reads each one's map.
+    let mappings = LazyCell::new(|| Vec::from_iter(ram_mappings(Path::new("/proc"), |_| true)));
+    let find_mapper = |ram: &Path| Some(mappings.iter().find(|it| it.1.is_of(ram))?.0.clone());
     for vm_dir in &vm_dirs {
         restore_identity(vm_dir).map_err(unusable(&vm_dir.path))?;
         vm_dir.restore_entry().map_err(unusable(&vm_dir.path))?;
         let has_vmm = Process::find(&vm_dir.path).map_err(unusable(&vm_dir.path))?.is_some();
         if has_vmm || vm_dir.ram.exists() {
-            check_accounted_for(vm_dir, has_vmm, libvirt)?;
+            check_accounted_for(vm_dir, has_vmm, libvirt, find_mapper)?;
             accounted_for.push(vm_dir.ram.clone());
         }
     }
@@ -255,11 +259,12 @@ fn salvage(host: &mut HostState, name: &str, guest: &Guest) {
 }
 
 /// If `state_dir` was emptied or rolled back under a running VM, the agent must not report an
-/// empty host, so it refuses to start.
+/// empty host, so it refuses to start. `find_mapper` gives the pid of a process that maps a RAM file.
 fn check_accounted_for(
     vm_dir: &VmDir,
     has_vmm: bool,
     libvirt: Option<&Libvirt>,
+    find_mapper: impl Fn(&Path) -> Option<String>,
 ) -> Result<(), Error> {
     // Any other domain is found again. This one would be taken for whole, and lacks pages.
     if vm_dir.is_incomplete()
@@ -272,8 +277,8 @@ fn check_accounted_for(
     if has_vmm && !vm_dir.has_lost_entry() {
         return Ok(());
     }
-    match ram_mappings(Path::new("/proc"), |_| true).find(|(_, it)| it.is_of(&vm_dir.ram)) {
-        Some((pid, _)) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
+    match find_mapper(&vm_dir.ram) {
+        Some(pid) => Err(Error::Unrecorded { pid, ram: vm_dir.ram.clone() }),
         None => Ok(()),
     }
 }
