@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use crate::message::Procedure;
 use crate::xdr::{Decoder, Encoder, Malformed};
-use crate::{Connection, Domain, Error, JobStats, Parameter, State};
+use crate::{Connection, Domain, Error, JobStats, Parameter, State, Uuid};
 
 const CREATE: Procedure = Procedure::remote(9);
 const DEFINE_XML: Procedure = Procedure::remote(11);
@@ -14,6 +14,8 @@ const DESTROY: Procedure = Procedure::remote(12);
 const GET_XML_DESC: Procedure = Procedure::remote(14);
 const GET_AUTOSTART: Procedure = Procedure::remote(15);
 const GET_MAX_MEMORY: Procedure = Procedure::remote(17);
+const LOOKUP_BY_NAME: Procedure = Procedure::remote(23);
+const LOOKUP_BY_UUID: Procedure = Procedure::remote(24);
 const RESUME: Procedure = Procedure::remote(28);
 const SET_AUTOSTART: Procedure = Procedure::remote(29);
 const SHUTDOWN: Procedure = Procedure::remote(33);
@@ -82,6 +84,23 @@ impl Connection {
     fn list_domains(&mut self, flags: u32) -> Result<Vec<Domain>, Error> {
         let reply = self.call(LIST_ALL_DOMAINS, Encoder::default().u32(1).u32(flags))?;
         Ok(Decoder::new(&reply).array(Domain::decode)?)
+    }
+
+    /// The domain with that UUID, if there is one. Unlike a list, this waits for no other domain's lock.
+    pub fn find_by_uuid(&mut self, uuid: Uuid) -> Result<Option<Domain>, Error> {
+        self.look_up(LOOKUP_BY_UUID, Encoder::default().fixed(&uuid.0))
+    }
+
+    /// The same by name.
+    pub fn find_by_name(&mut self, name: &str) -> Result<Option<Domain>, Error> {
+        self.look_up(LOOKUP_BY_NAME, Encoder::default().bytes(name))
+    }
+
+    fn look_up(&mut self, procedure: Procedure, key: Encoder) -> Result<Option<Domain>, Error> {
+        match self.call(procedure, key) {
+            Err(error) if error.is_no_domain() => Ok(None),
+            reply => Ok(Some(Domain::decode(&mut Decoder::new(&reply?))?)),
+        }
     }
 
     /// The security driver that labels this host's domains: `apparmor`, `selinux` or `none`.

@@ -87,8 +87,7 @@ pub(super) fn set_disks_aside_early(libvirt: &Libvirt, domain: &Domain) -> Resul
 impl Runner<'_> {
     fn look(&mut self, ledger: &Ledger) -> Result<Seen, Trouble> {
         let Self { connection, domain, .. } = self;
-        let all = connection.all_domains()?;
-        let own = all.iter().find(|known| known.uuid == domain.uuid);
+        let own = &connection.find_by_uuid(domain.uuid)?;
         let mut seen = Seen {
             is_known: own.is_some(),
             is_expected: fleeting::is_expected(domain),
@@ -102,9 +101,9 @@ impl Runner<'_> {
                 .is_ok_and(|status| status.paused_for.is_some() || status.is_outgoing());
         }
         // The files of that name are a namesake's, if there is one.
-        if seen.is_known || all.iter().all(|other| other.name != domain.name) {
+        if seen.is_known || connection.find_by_name(&domain.name)?.is_none() {
             seen.is_blocked = start_blocker::is_up(domain);
-            let xml = own.map(|_| connection.definition(domain)).transpose()?.flatten();
+            let xml = own.as_ref().map(|_| connection.definition(domain)).transpose()?.flatten();
             seen.definition = match xml {
                 Some(xml) if is_placeholder(&xml) => Definition::Placeholder,
                 _ if seen.is_known && fleeting::is_fleeting(domain) => Definition::Fleeting,

@@ -399,6 +399,9 @@ impl Caller for Runner<'_> {
                 _ = ledger::append(domain, ledger::Entry::Completing(ledger::boot()?))
             }
             Call::Confirm { undefines } => {
+                // QEMU's end would make the watch ask for its status. libvirt holds its list of domains while a
+                // call waits for Confirm, so no other Confirm could end meanwhile.
+                departure.watch.iter().for_each(|watch| watch.stop());
                 let flags = if undefines { JOB | flags::UNDEFINE_SOURCE } else { JOB };
                 return match self.connection()?.confirm(domain, flags, false) {
                     Err(error) if error.is_invalid() => Ok(Answer::Is(false)),
