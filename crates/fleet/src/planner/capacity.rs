@@ -4,11 +4,16 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::ptr::from_ref;
 
+use decant_api::VmState;
 use decant_api::traits::{Names, TraitKind};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::occupancy::{Key, Mobility, Vm, address};
 use super::snapshot::{Host, Patch, Snapshot, Transfer, Trust};
+
+/// How many copies a host may be ending beside its moves. Each keeps one of libvirtd's twenty threads, and a pause
+/// must find one free.
+const MAX_ENDING: usize = 8;
 
 /// A VM that needs a host. Hosts are indices into the snapshot.
 #[derive(Clone, Copy, Debug)]
@@ -195,6 +200,24 @@ impl<'a> CapacityTable<'a> {
         let vm = self.snapshot.hosts[source].occupancy.find(Key::of(transfer.vm))?;
         let route = Assignment { vm, source, destination, purpose: source };
         (vm.mobility == Mobility::Leaving).then_some(route)
+    }
+
+    /// How many VMs are leaving each host, but for the copies whose moves have ended. libvirt takes longer to
+    /// end such a copy than a small domain takes to send.
+    pub(super) fn moves_out(&self) -> Vec<usize> {
+        let moving: FxHashSet<_> = self.transfers().map(|(it, _)| (it.source, it.vm.key)).collect();
+        let count = |(index, host): (usize, &Host)| {
+            let has_ended = |copy: &&decant_api::Vm| {
+                copy.state == VmState::Leaving
+                    && !moving.contains(&(index, Key::of(&copy.spec.name)))
+            };
+            match host.occupancy.leaving.count {
+                0 => 0,
+                all => all
+                    .saturating_sub(host.copies.iter().filter(has_ended).take(MAX_ENDING).count()),
+            }
+        };
+        self.snapshot.hosts.iter().enumerate().map(count).collect()
     }
 
     pub fn transfers(&self) -> impl Iterator<Item = (Assignment<'a>, &'a Transfer<'a>)> {

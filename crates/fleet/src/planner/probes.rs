@@ -10,6 +10,9 @@ use super::snapshot::Patch;
 use super::suitability::Strictness;
 use super::timing::{SHORTLIST, overload};
 
+/// A domain of this size counts as small beside any probe: a link of 10 Gbit/s sends it during one Prepare.
+const SMALL_DOMAIN_MIB: i64 = 512;
+
 /// Whether a reserved move waits for its source's probes, since they may find it a better path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Wait {
@@ -69,6 +72,7 @@ impl<'a> CapacityTable<'a> {
         }
         move |&Assignment { vm, source, destination, .. }| {
             let Some(&small_mib) = small_mib.get(&source) else { return Wait::No };
+            let small_mib = small_mib.max(vm.engine.map_or(0, |_| SMALL_DOMAIN_MIB));
             let looks_equal =
                 self.is_confirmed(source) && self.path(source, destination).is_measured;
             match () {

@@ -76,9 +76,8 @@ impl<'a> CapacityTable<'a> {
     /// The reserved moves to start now.
     pub(super) fn starts(&self, is_on_hold: impl Fn(&Assignment) -> bool) -> Vec<Assignment<'a>> {
         let (hosts, limit) = (&self.snapshot.hosts, self.snapshot.limits.moves_out);
-        let counts =
-            hosts.iter().map(|it| (it.occupancy.leaving.count, it.occupancy.arriving.count));
-        let (mut leaving, mut arriving): (Vec<_>, Vec<_>) = counts.unzip();
+        let mut leaving = self.moves_out();
+        let mut arriving = Vec::from_iter(hosts.iter().map(|it| it.occupancy.arriving.count));
         let (mut outflows, mut uplinks) = (self.outflows(), self.uplinks());
         let mut inflows = self.inflows();
         let has_spare_link: FxHashSet<_> =

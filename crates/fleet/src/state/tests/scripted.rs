@@ -48,6 +48,36 @@ fn drained_waits_for_the_last_page() {
 }
 
 #[test]
+fn the_next_move_does_not_wait_until_the_source_has_ended_the_last_ones_copy() {
+    let mut script = Script::without_the_vm();
+    let spec = |number| decant_api::VmSpec::new(&format!("vm{number}"), 1, "vmm");
+    let copy = |number| {
+        let (spec, host) = (spec(number), "a".into());
+        decant_api::Vm { spec, host, epoch: 1, state: Running, reason: None }
+    };
+    let mut source = Report { vms: (0..20).map(copy).collect(), ..script.report("a", None, None) };
+    script.fleet.handle_report(source.clone());
+    script.fleet.handle_report(Report { capacity_mib: 99, ..script.report("b", None, None) });
+    script.drain("a");
+    let mut orders = script.step();
+    while let Some(order) = orders.pop() {
+        let Order::Move(outgoing) = &order else { panic!("{order:?}") };
+        let copy = source.vms.iter_mut().find(|it| it.spec.name == outgoing.attempt.vm.name);
+        let copy = copy.unwrap();
+        (copy.state, copy.epoch) = (Leaving, outgoing.attempt.epoch);
+        source.migrations.push(going(&outgoing.attempt, Phase::Active));
+        script.fleet.handle_report(source.clone());
+        script.fleet.finished(&order, None);
+        orders.extend(script.step());
+    }
+    assert_eq!(source.migrations.len(), 12);
+
+    source.migrations[0].phase = Phase::Completed;
+    script.fleet.handle_report(source);
+    assert!(matches!(script.step()[..], [Order::Move(_)]));
+}
+
+#[test]
 fn a_source_that_rebooted_in_postcopy_is_drained_only_once_the_vm_has_failed() {
     let (mut script, attempt) = Script::draining();
     script.says("b", Some((Postcopy, 2)), Some(going(&attempt, Phase::PostcopyPaused)));
