@@ -42,7 +42,7 @@ struct Path {
     window: (u64, f64),
     /// The highest reading since `dropped_ms`.
     peak: f64,
-    /// When the path's rate last fell by half.
+    /// When the path's rate last fell by half, or from full speed.
     dropped_ms: u64,
     used_ms: u64,
 }
@@ -65,7 +65,7 @@ pub(super) struct PathEstimate {
     /// Whether a move has used the path, with or without a reading.
     pub is_tried: bool,
     pub is_measured: bool,
-    /// When the path's rate last fell by half, or else when it was first measured.
+    /// When the path's rate last fell by half or from full speed, or else when it was first measured.
     pub dropped_ms: u64,
 }
 
@@ -85,7 +85,11 @@ impl PathRates {
         if path_rate > 0 {
             // Count the destination's total inflow: one that is busy with other sources is not
             // slow.
+            let (before, full_speed) = (path.rate, source.best * FULL_SPEED);
             path.record((inflow as f64).min(source.best).max(path_rate as f64), now_ms);
+            if path.rate < full_speed && full_speed <= before {
+                path.dropped_ms = now_ms;
+            }
         }
         source.summarise();
     }
@@ -154,4 +158,23 @@ impl Source {
 /// Whether two readings differ by enough to change a plan.
 pub fn rates_differ(one: u64, other: u64) -> bool {
     (one.min(other) as f64) < one.max(other) as f64 * FULL_SPEED
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The planner waits out a drop before it cancels a move, and counts from that time.
+    #[test]
+    fn a_path_that_dips_by_less_than_half_is_slow_only_since_then() {
+        let mut rates = PathRates::default();
+        for now_ms in (100..6000).step_by(100) {
+            let dipping = if now_ms < 5000 { 1000 } else { 700 };
+            for (destination, path_rate) in [("b", 1000), ("c", dipping)] {
+                rates.observe("a", destination, Reading { path_rate, inflow: 0 }, now_ms);
+            }
+        }
+        let path = rates.estimate(Key::of("a"), Key::of("c"));
+        assert!(path.is_slow() && path.dropped_ms >= 5000, "{path:?}");
+    }
 }
