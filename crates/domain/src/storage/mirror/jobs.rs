@@ -209,20 +209,25 @@ impl Jobs<'_> {
     /// Removes whatever there is of the first `count` disks' jobs and nodes.
     pub fn clear(&mut self, count: usize) -> Result<(), Error> {
         let (mut index, deadline) = (0, Instant::now() + CLEARING_TIMEOUT);
+        // A pause waits for this, and each query lists every job. So one serves until a job has to be waited for.
+        let mut jobs = self.query(count)?;
         while index < count {
-            let command = next_in_clearing(self.query(count)?[index].as_ref());
+            let command = next_in_clearing(jobs[index].as_ref());
             match (command, self.ask(index, command)) {
+                (Command::Dismiss, Ok(())) => jobs[index] = None,
                 (Command::DeleteNode, Ok(())) => index += 1,
                 // Listing the nodes would wait for every disk of the guest's.
                 (Command::DeleteNode, Err(Error::Monitor(why))) if why.contains("find node") => {
                     index += 1;
                 }
                 // A job can end, or be dismissed by another, between the query and the command.
-                (_, Ok(()) | Err(Error::Monitor(_))) if Instant::now() < deadline => {}
+                (_, Ok(()) | Err(Error::Monitor(_))) if Instant::now() < deadline => {
+                    if command == Command::Abort {
+                        std::thread::sleep(Duration::from_millis(5));
+                    }
+                    jobs = self.query(count)?;
+                }
                 (_, outcome) => return outcome.and(Err(Error::Monitor("a copy goes on".into()))),
-            }
-            if command == Command::Abort {
-                std::thread::sleep(Duration::from_millis(5));
             }
         }
         Ok(())
