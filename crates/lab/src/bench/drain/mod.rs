@@ -63,6 +63,7 @@ pub fn bench(settings: &Settings, options: &Options) -> Result<Report> {
             let trial = Trial { scene: settings.scene.clone(), seed, virsh };
             let run: Run = sandboxed::run("drain-run", &trial, options)?;
             progress(format_args!("drained in {:.2} s", run.figures.drain_s));
+            run.failed_moves.iter().for_each(|line| progress(format_args!("{line}")));
             if settings.timeline {
                 eprintln!("{}", run.timeline());
             }

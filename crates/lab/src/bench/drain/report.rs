@@ -54,6 +54,8 @@ pub struct Run {
     /// Wrong blocks of local disks count too.
     pub(super) wrong_pages: u64,
     pub(super) moves: Vec<Move>,
+    /// A line for each move that did not complete, with its cause.
+    pub(super) failed_moves: Vec<String>,
 }
 
 /// A figure of a guest is that of the run's worst guest.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use decant_api::{MigrationEngine, Milestone};
+use decant_api::{Migration, MigrationEngine, Milestone};
 use serde::{Deserialize, Serialize};
 
 use super::disks::Disks;
@@ -126,7 +126,21 @@ pub fn run_one(trial: &Trial, options: Options) -> Result<Run> {
         tenants_lost,
         wrong_pages,
         moves,
+        failed_moves: if trial.virsh.is_none() { failed_moves(&rig)? } else { Vec::new() },
     })
+}
+
+/// Why each move was started again. Only the controller knows of one that a host has refused.
+fn failed_moves(rig: &Rig) -> Result<Vec<String>> {
+    let describe = |Migration { vm, destination, stats, failure, .. }| {
+        let (gb, gbit) = (stats.sent_bytes as f64 / 1e9, stats.path_rate as f64 / 125e6);
+        Some(format!(
+            "{vm} was started again, after {gb:.2} GB to {destination} on a path of {gbit:.1} Gbit/s: {}",
+            failure?.message
+        ))
+    };
+    let all = rig.testbed.insist(async |api| api.migrations().await)?;
+    Ok(all.into_iter().filter_map(describe).collect())
 }
 
 /// Starts the domains with `virsh`, and only then the agents, if there are to be any.
