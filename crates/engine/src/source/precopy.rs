@@ -110,6 +110,8 @@ pub struct Precopy<'a> {
     sampler: Sampler,
     /// How long a dirty scan of all memory takes.
     scan: Duration,
+    /// How long all the workers would take to compare the suspects.
+    comparison: Duration,
     /// Later by any time that precopy has rested, which would falsify the policy's rates.
     began: Instant,
     round: Round,
@@ -133,6 +135,10 @@ struct ChunkEstimate {
 }
 
 impl ChunkEstimate {
+    fn is_hot(&self) -> bool {
+        is_hot(self.dirty.into(), self.planned.chunk.len().into())
+    }
+
     /// A peek samples too few pages to tell suspects apart, so each is taken to have their `mean` of
     /// dirty pages. That also keeps them in one order, round after round. In the finish they go first,
     /// since the switchover waits for the last of them, while the guest faults on the others.
@@ -141,6 +147,11 @@ impl ChunkEstimate {
         self.heat = nursery + if is_finishing { 0 } else { heat_of(mean) };
         self.planned.pages = mean.max(COMPARISON_COST_PAGES);
     }
+}
+
+/// Memory is cold while under a quarter of its `pages` are `dirty`.
+fn is_hot(dirty: u64, pages: u64) -> bool {
+    dirty >= pages / 4
 }
 
 /// It is at least 1.
@@ -198,6 +209,7 @@ pub fn run(
         }),
         round: Round::FIRST,
         scan: Duration::MAX,
+        comparison: Duration::ZERO,
         began,
         round_began: (began, 0),
         pages_until_peek: 0,
@@ -295,7 +307,8 @@ impl Precopy<'_> {
                 }
                 let wait = match self.policy.tracking.is_finishing() {
                     // The finish sends few pages, and each moment by which it overruns costs the guest work.
-                    true => TICK.max(3 * began.elapsed()),
+                    // It cannot end before its comparison.
+                    true => TICK.max(3 * began.elapsed()).max(self.comparison / 2),
                     // Peeks made only to report progress may take at most 2% of the time.
                     false => LONGEST_WAIT.max(50 * began.elapsed()),
                 };
@@ -335,27 +348,27 @@ impl Precopy<'_> {
         let mut chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty = chunks.iter().map(|it| u64::from(it.dirty)).sum::<u64>() + suspects.dirty;
+        let hot = chunks.iter().filter(|it| it.is_hot()).map(|it| u64::from(it.dirty)).sum::<u64>()
+            + if is_hot(suspects.dirty, suspects.pages) { suspects.dirty } else { 0 };
         for suspect in &suspects.chunks {
             let mean = narrow(suspects.dirty / suspects.chunks.len() as u64);
             chunks[suspect.chunk()].suspect(mean, self.policy.tracking.is_finishing());
         }
         let comparer = self.outbox.comparer();
         let comparing = comparer.map(|it| it.time_for(suspects.pages)).unwrap_or_default();
-        // Peek less often after the first round: rounds of deltas are CPU-bound, and peeks take
-        // CPU.
-        self.pages_until_peek = if round == Round::FIRST {
-            missing.saturating_sub(16 * dirty) / 4
-        } else {
-            missing / 3
-        };
+        // Peeks take CPU time. The first round cannot end before it comes to hot memory, and rounds of
+        // deltas are CPU-bound.
+        self.pages_until_peek =
+            if round == Round::FIRST { missing.saturating_sub(16 * hot) / 4 } else { missing / 3 };
         let coldest = self
             .outbox
             .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));
-        let cold_left = round == Round::FIRST
-            && coldest.is_some_and(|it| chunks[it.chunk()].dirty < it.len() / 4);
+        let cold_left =
+            round == Round::FIRST && coldest.is_some_and(|it| !chunks[it.chunk()].is_hot());
         let workers = self.outbox.seat.supply().budget;
         // The other workers send.
         self.outbox.limit_comparisons(narrow(workers * 3 / 4));
+        self.comparison = comparing / narrow::<u32, _>(workers);
         let stats = PrecopyStats {
             elapsed,
             sent,
@@ -368,7 +381,7 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             clean_scan,
-            comparison: comparing / narrow::<u32, _>(workers),
+            comparison: self.comparison,
             rtt: self.flow.min_rtt(),
             path_rate: self
                 .flow
@@ -390,7 +403,7 @@ impl Precopy<'_> {
             true => self.policy.decide_within(parameters, stats),
             false => self.policy.decide(stats),
         };
-        self.advise();
+        self.advise((round == Round::FIRST).then_some(missing));
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
             self.outbox.seat.promote(Rank::Converging);
@@ -488,10 +501,10 @@ impl Precopy<'_> {
         }
     }
 
-    /// Tells the dirty log which chunks to compare.
-    fn advise(&self) {
+    /// Tells the dirty log which chunks to compare. In the first round that goes by the `missing` pages.
+    fn advise(&self, missing: Option<u64>) {
         let (tracking, chunks) = (&self.policy.tracking, self.outbox.all().split(CHUNK_PAGES));
-        let is_hot = tracking.hot_spacing().map_or(Vec::new(), |spacing| {
+        let is_hot = tracking.hot_spacing(missing).map_or(Vec::new(), |spacing| {
             chunks.map(|chunk| self.sampler.is_amid_changes(chunk, narrow(spacing))).collect()
         });
         let spares_reads = tracking.spares_reads();
