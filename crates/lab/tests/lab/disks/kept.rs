@@ -3,6 +3,7 @@
 use anyhow::{Result, ensure};
 use decant_api::Phase;
 use decant_domain::Libvirt;
+use decant_hold::Point;
 use decant_lab::testbed::Testbed;
 use decant_libvirt::{Domain, Uuid};
 use serde_json::json;
@@ -197,6 +198,7 @@ fn a_checkpoint_outlasts_a_stream_that_is_cancelled() {
         rig.virsh("a", "checkpoint-create-as web monday")?;
         hosts.start_agents(&["web"])?;
         let heal = rig.testbed.host("b").with_link(|link| link.slow(None, 0.001))?;
+        rig.testbed.holds()?.hold("web", Point::Precopy)?;
         let id = hosts.send("web", "b", Some(MIB))?;
         rig.retry("RAM to be sent", || {
             ensure!(rig.virsh("a", "domjobinfo web")?.contains("Memory processed"));
