@@ -4,8 +4,8 @@
 
 **Found by** an outside test of limits.
 
-**Cause,** as read. `recover` calls `check_accounted_for` for each VM, before `engine.recover`. For a domain each call runs `ram_mappings`, which lists every descriptor of every process.
+**Cause.** `recover` called `check_accounted_for` for each VM, before `engine.recover`. For a domain each call ran `ram_mappings`, which lists every descriptor of every process, and reads each QEMU's map.
 
-**Open.** No fix has been tried yet.
+**Fix.** One such look serves all the VMs. Beside 100 domains the start now takes 1 s.
 
-**Test.** `libvirt/slow-restart.sh` is expected to fail.
+**Test.** `libvirt/slow-restart.sh`. It measures time, so only `make findings` runs it.

@@ -18,6 +18,6 @@
 | Twelve domains, RAM only | cut off at 80 s, 10.44, 10.21 | 10.69, 10.59, 10.19 |
 
 **The way back costs 4.6 times as much,** since it sends the whole disk: 4,324 MB against 19. Every other median is within 6%, which three runs cannot tell from noise.
-The pauses of the disks' cases are no longer. That of the twelve domains was 82 to 93 ms, against 66 and 74. The new syncs are the likely cause, and were not timed alone. Why the first drain of 9ddefed3 did not end is not known.
+The pauses of the disks' cases are no longer. That of the twelve domains was 82 to 93 ms, against 66 and 74. We took the new syncs for the cause, but [a closer look](sixty-small-domains.md#the-pause-of-a-domain-with-no-local-disk) found one sync, and no growth. Why the first drain of 9ddefed3 did not end is not known.
 
 **Not measured:** the comparison that ends a copy ahead, which is off the drain's clock; a real file system, on which the syncs cost more; and the watch on a device's writers and on QEMU's stream, which came later.
