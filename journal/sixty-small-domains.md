@@ -8,7 +8,7 @@
 ## The causes
 
 1. **One waiting call kept every Confirm from ending.** As QEMU exits it logs a cancel, so the move's watch asked for its status. That call waited for the domain, which Confirm holds for 200 ms or more.
-   While it waited, other Confirms that had ended their QEMUs did not return: in one trace four of them, for up to 3 s. As we understand libvirt, it waits for a domain with its list locked for reading, and Confirm's last step must write to that list. The watch now stops before Confirm.
+   While it waited, other Confirms that had ended their QEMUs did not return: in one trace four of them, for up to 3 s. As we understand libvirt, it waits for a domain with its list locked for reading, and Confirm's last step must write to that list. The watch now stops before Confirm, which `libvirt/calls-behind-confirm.sh` (CF1) checks.
 2. **Each conclusion listed all domains three times,** and a list waits for every Confirm. Recovery now looks its own domain up.
 3. **A move kept its place among the twelve until its copy was gone,** which was a fifth to a third of its life. Up to eight such copies now take no place. More could use up libvirtd's twenty threads, of which a pause needs one.
 4. **A domain of over twice a probe's size waited for the probes,** and then the link waited for its Prepare. Those of up to 512 MiB no longer do.
@@ -16,7 +16,7 @@
 ## Each change
 
 `decant-lab bench drain --workload`, on a virtual machine with 32 EPYC cores that ran nothing else. One build had a switch for each change. Every run is shown, and no page was wrong.
-In those marked \* the machine's own host was busy: its vCPUs waited 35 s in all, against 13 for virsh's run and 5 or less for the rest.
+In those marked \* the machine's own host was busy: its vCPUs waited 33 s or more in all, against 13 for virsh's run and 5 or less for the rest.
 
 | | drain, s | Confirm, mean ms | longest pause, ms |
 | --- | --- | --- | --- |
@@ -43,7 +43,7 @@ What one move of 150 MB costs its destination, in ms of CPU time. This profile i
 | --- | --- | --- | --- | --- | --- |
 | 370 | 175 | 145 | 60 | 130 | 80 |
 
-A move's life, in mean ms, in the run of 8.7 s: 95 waiting for its order, 215 on the source, **690 in admission and Prepare,** 80 dialling, 215 sending, 230 handing over, and 400 concluding. With eight set-ups under way and cores for the vCPUs, Prepare takes 380.
+A move's life, in mean ms, in the run of 8.7 s: 95 waiting for its order, 215 on the source, **690 in admission and Prepare,** 80 dialling, 215 sending, 230 handing over, and 400 concluding. Among the fifteen, Prepare took 380.
 
 ## What did not pay
 
@@ -66,7 +66,7 @@ That sync could run beside Finish and the checks. But a power cut in those 11 ms
 ## The pause of a domain with many local disks
 
 With 48 disks each command to QEMU takes 2.5 ms, where it takes under 1 with none. The pause had six for each disk, and two of those listed all the jobs again.
-It now lists them three times in all. On a busy machine the pause fell from 1.21 and 1.33 s to 0.79 s, of which 0.33 s are those lists.
+It now lists them three times in all. On a busy machine the pause fell from 1.21 and 1.33 s to 0.79 s. Those lists had taken 0.34 s, and the rest of that gain is noise.
 
 **It still grows with the disks,** by four commands each: complete, dismiss, delete and flush. QEMU's transactions have none of the first three, and libvirt passes one command at a time.
 Leaving the ended jobs and their nodes until after the commit would save 0.22 s more. It was not built: the destination would then remove its exports under open connections, and a held copy would keep those.
@@ -81,6 +81,6 @@ The fleet's simulator did not redirect for such a dip, since its moves report th
 
 ## What to try next
 
-- One hook in place of two. libvirtd forks for each, six times a move, which is about 60 ms of CPU time on the destination and 45 on the source.
+- One hook in place of two. libvirtd forks for each at every step of a start or an end. The two take about 60 ms of CPU time on the destination and 45 on the source.
 - An arrival reads the XML of every other domain on its host, twice. That grows with the host.
 - Each agent starts five processes, up to ten times a second, to keep the controller's term.

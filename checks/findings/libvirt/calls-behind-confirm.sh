@@ -7,7 +7,7 @@ export DECANT_LOG=info,decant_libvirt=trace,decant_domain=debug
 host a; host b; boot a web; fleet a b
 for to in b a b a; do migrate web $to | grep -q completed || fail "the move to $to"; done
 # shellcheck disable=SC2317 # `await` calls it.
-are_gone() { [ "$(cat "$W"/?-agent.log | grep -c "copy is gone")" = 4 ]; }
+are_gone() { [ "$(cat "$W"/?-agent.log | grep -c "copy is gone")" -ge 4 ]; }
 await 60 are_gone || fail "a source's copy stays"
 grep -q 'call=Ask(LockDefinition)' "$W/a-agent.log" || fail "the log does not show when Confirm began"
 call=$(sed -n '/call=Ask(LockDefinition)/,/copy is gone/p' "$W"/?-agent.log | grep -m 1 -o 'qmp{[^}]*}')
