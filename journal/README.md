@@ -292,6 +292,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [DR5](bug-dr5-guest-runs-without-its-lease.md). A guest ran without its lease, and a third host started it.
 - [DR12](bug-dr12-create-passes-the-blocker.md). `virsh create` ran a second copy on a host without decant's hook.
 - [XP2, XP1](bug-xp2-refused-start-deletes-the-tpm.md). A lost guest was taken back with a new TPM, or with blank UEFI variables.
+- [TC8, TC9](bug-tc8-defined-in-doubt.md). A destination in doubt started a guest that was defined again.
 - [XP3, XP4, XP5](bug-xp4-returned-guest-stays-barred.md). A guest that was its host's again stayed barred.
 - [TO7](bug-to7-resume-never-tells-the-source.md). `vm resolve --resume` said "resumed" of a copy that had ended.
 - [R7-RC4](bug-rc4-change-after-libvirtd-restarts.md). After the source's libvirtd restarted, a tenant's change killed the guest or was lost.

@@ -12,7 +12,7 @@
 
 **Test.** `owner/lost-keys.sh` and `owner/kept-definition.sh`.
 
-**Still open.** State that 0.4.0 has renamed stays inside the directory, and so does any whose directory is a mount.
+**The rest.** State that 0.4.0 had renamed stayed inside the directory, and so did any whose directory is a mount. Both now go to `/var/lib/libvirt/decant/files`, by a synced copy if need be; the first at the agent's first scan. So a lost guest's keys leave a mount that may have been encrypted. The test is `owner/exposed-tpm.sh`.
 
 ## A migration that was announced in vain
 

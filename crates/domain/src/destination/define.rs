@@ -17,6 +17,7 @@ use crate::copy::DomainCopy;
 use crate::definition::{self, Stamp, draft_of};
 use crate::metadata::Belongings;
 use crate::record::{Record, Side};
+use crate::recovery::away;
 use crate::recovery::claim::Claim;
 use crate::storage::files::own_files::OwnFiles;
 use crate::workarounds::definition_probe;
@@ -62,6 +63,8 @@ impl Definer {
         let lacks_variables = !self.copy.is_alive()
             && crate::guest_state::lacks_variables(&state.variables).map_err(failed)?;
         if lacks_variables && record.side == (Side::Destination { may_have_run: false }) {
+            // The start blocker goes with the definition.
+            away::mark(domain.uuid).map_err(failed)?;
             return self.withdraw(connection).map(|()| None);
         }
         // Without that state the source must keep its definition, and so its TPM's.

@@ -20,11 +20,13 @@ use decant_libvirt::{DomainXml, Uuid};
 use decant_vmm::disks::is_within;
 use decant_vmm::storage::{Stat, Storage};
 
+use super::telling_name;
 use super::tpm::is_known_as_shared;
 use crate::Libvirt;
-use crate::durable::{entries, make_directory, rename};
+use crate::durable::{self, PRIVATE, entries, make_directory, rename, sync_parent, unless_missing};
 use crate::inventory::Inventory;
 use crate::inventory::users::users;
+use crate::ledger::reserve::with_room;
 use crate::ledger::{self, StateFile, StateKind as Kind};
 use crate::storage::files::own_files::{OwnFiles, old_name};
 
@@ -87,7 +89,33 @@ impl StateFile {
         {
             return Ok(());
         }
-        OwnFiles::of_host().set_aside_as(&self.path, &self.aside)
+        move_aside(&self.path, &self.aside)
+    }
+
+    /// Whether 0.4.0 has set a TPM's state aside in its own directory, and [`Self::shelter`] is yet to be entered.
+    pub(crate) fn is_exposed(&self, uuid: Uuid) -> bool {
+        let is_there = |path: &Path| Storage::spawn()?.has_entry(path);
+        (self.has_directory() && self.aside.parent() == self.path.parent())
+            && [&self.aside, &sheltered(&self.aside, uuid)]
+                .iter()
+                .any(|it| is_there(it).unwrap_or(false))
+    }
+
+    /// Takes such a file out of libvirt's reach, and gives the name that it has from now on. It may be repeated.
+    pub(crate) fn shelter(&self, uuid: Uuid) -> io::Result<PathBuf> {
+        if !self.is_exposed(uuid) {
+            return Ok(self.aside.clone());
+        }
+        let name = sheltered(&self.aside, uuid);
+        match name.try_exists()? {
+            true => unless_missing(OwnFiles::of_host().remove(&self.aside))?,
+            false => move_aside(&self.aside, &name)?,
+        }
+        Ok(name)
+    }
+
+    fn has_directory(&self) -> bool {
+        self.path.extension().is_some_and(|ending| ending == "permall")
     }
 
     /// Gives the file its name back, for the guest of `uuid`. A start or a migration that has failed since may
@@ -104,7 +132,7 @@ impl StateFile {
                 let why = format!("`{}` has taken {}", other.name, self.path.display());
                 return Err(io::Error::new(io::ErrorKind::AlreadyExists, why));
             }
-            OwnFiles::of_host().set_aside_as(&self.path, &self.name_aside(&storage))?;
+            move_aside(&self.path, &self.name_aside(&storage))?;
         }
         self.rename_back()
     }
@@ -112,11 +140,16 @@ impl StateFile {
     /// libvirt may have removed a TPM's directory. It gives a new one to swtpm's user as the guest starts.
     fn rename_back(&self) -> io::Result<()> {
         self.path.parent().into_iter().try_for_each(make_directory)?;
-        rename(&self.aside, &self.path)
+        match rename(&self.aside, &self.path) {
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                move_by_copy(&self.aside, &self.path)
+            }
+            renamed => renamed,
+        }
     }
 
-    /// A new name for the file. A TPM's is beside its directory, unless that is a mount: libvirt deletes the whole
-    /// directory whenever a domain of that UUID goes, even one whose start it has refused.
+    /// A new name for the file. A TPM's is beside its directory, or among decant's own files if that is a mount:
+    /// libvirt empties the directory whenever a domain of that UUID goes, even one whose start it has refused.
     fn name_aside(&self, storage: &Storage) -> PathBuf {
         let beside = || {
             let levels = if self.path.starts_with(TPM_DIRECTORY) { 2 } else { 1 };
@@ -126,8 +159,12 @@ impl StateFile {
             name.extend(["-".as_ref(), self.path.file_name()?]);
             (mount(directory.parent()?)? == mount(&self.path)?).then(|| PathBuf::from(name))
         };
-        let has_directory = self.path.extension().is_some_and(|ending| ending == "permall");
-        old_name(&has_directory.then(beside).flatten().unwrap_or_else(|| self.path.clone()))
+        let apart = || OwnFiles::of_host().inside(&telling_name(&self.path));
+        old_name(&if self.has_directory() {
+            beside().unwrap_or_else(apart)
+        } else {
+            self.path.clone()
+        })
     }
 
     /// Removes the file if it is set aside. The destination may have written to it since, and then has
@@ -146,6 +183,26 @@ impl StateFile {
         }
         Ok(())
     }
+}
+
+fn sheltered(aside: &Path, uuid: Uuid) -> PathBuf {
+    let name = format!("{uuid}-{}", aside.file_name().unwrap_or_default().display());
+    OwnFiles::of_host().inside(name.as_ref())
+}
+
+fn move_aside(from: &Path, aside: &Path) -> io::Result<()> {
+    match OwnFiles::of_host().set_aside_as(from, aside) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            with_room(|| OwnFiles::of_host().make(aside, || move_by_copy(from, aside)))
+        }
+        renamed => renamed,
+    }
+}
+
+/// A crash may leave both files. libvirt gives a TPM's state to swtpm's user as the guest starts.
+fn move_by_copy(from: &Path, to: &Path) -> io::Result<()> {
+    durable::create(to, &fs::read(from)?, PRIVATE)?;
+    fs::remove_file(from).and_then(|()| sync_parent(from))
 }
 
 /// `None` for a missing file, a device, a link and a file that is mounted by itself.

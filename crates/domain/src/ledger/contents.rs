@@ -184,6 +184,12 @@ pub(crate) struct Arriving {
     pub is_hosts_own: bool,
     /// The files that Prepare makes. Any other may be shared, or somebody else's.
     pub state: Vec<StateFile>,
+    /// Whether this host was about to resume the guest, after which its source does not.
+    #[serde(default)]
+    pub may_have_run: bool,
+    /// Whether it was not, and has the guest's files but no definition, so that no blocker guards them.
+    #[serde(default)]
+    pub is_stranded: bool,
 }
 
 /// What a destination knows of a guest that it has not seen run.

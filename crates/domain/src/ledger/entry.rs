@@ -77,8 +77,12 @@ pub(crate) enum Entry {
     DisksSetAside(Vec<Fate>),
     DefinitionSaved(Option<(PathBuf, Vec<PathBuf>)>),
     ClearedOut,
+    /// Has the name that each file of the guest's state is set aside under from now on.
+    Sheltered(Vec<PathBuf>),
     /// A guest that had left runs here again, and no move of decant's has brought it.
     Returned,
+    /// The arrival is in doubt, and has left files but no definition.
+    Stranded,
     /// The arrival needs no verdict, and tells nothing of whose the guest is.
     DoubtEnded,
     /// The move has completed, and has left nothing that could start its guest.
@@ -112,12 +116,12 @@ impl Entry {
     pub(crate) fn durability(&self) -> Durability {
         use Entry::*;
         match self {
-            Stamped(_) | Pausing | HandedOver | TakenBack | Finishing(_) | MayRun(true) => {
+            Stamped(_) | Pausing | HandedOver | TakenBack | Finishing(_) | MayRun(_) => {
                 Durability::InPause
             }
             // Without these, a boot finds more in doubt than was.
             Completing(_) | Kept | DoubtEnded | CopiesConcluded { .. } => Durability::Unsynced,
-            Blanks(_) | MayRun(false) | RunKept => Durability::Unsynced,
+            Blanks(_) | RunKept => Durability::Unsynced,
             _ => Durability::Synced,
         }
     }
@@ -145,6 +149,7 @@ impl Ledger {
             }
             Entry::MayRun(may_run) => self.note_run(may_run),
             Entry::RunKept => self.run = None,
+            Entry::Stranded => self.arrival.iter_mut().for_each(|it| it.is_stranded = true),
             Entry::Reclaimed => {
                 (self.blanks, self.is_half_copied, self.unwritten) = Default::default();
                 self.departure.iter_mut().for_each(|leaving| leaving.apply(Entry::Reclaimed));
@@ -154,7 +159,7 @@ impl Ledger {
                 self.take_in(true);
             }
             Entry::DoubtEnded => self.arrival = None,
-            // The copies of a move in doubt may turn out stale, and must then make way for the next.
+            // The copies of a move in doubt may turn out stale, and are then set aside.
             Entry::CopiesConcluded { keeps } if !keeps || stage.is_none() => self.copies.clear(),
             Entry::Unused => {
                 self.stand(Standing::Unused);
@@ -232,7 +237,12 @@ impl Ledger {
 
     /// Whether nothing but a migration may start the guest here.
     pub fn needs_mark(&self) -> bool {
-        self.is_away() || self.lacks_files()
+        self.is_away() || self.lacks_files() || self.is_stranded()
+    }
+
+    /// Whether a definition that someone gives this host would start the guest on files that may be stale.
+    pub fn is_stranded(&self) -> bool {
+        self.doubt().is_some_and(|doubt| doubt.is_stranded)
     }
 
     /// Whether a departure has left files under their names that the guest may have outgrown.
@@ -249,7 +259,8 @@ impl Ledger {
     }
 
     fn note_run(&mut self, may_run: bool) {
-        let Some(Arriving { id, source, .. }) = &self.arrival else { return };
+        let Some(Arriving { id, source, may_have_run, .. }) = &mut self.arrival else { return };
+        *may_have_run = may_run;
         match may_run {
             true => {
                 self.run = Some(Outcome {
@@ -376,6 +387,9 @@ impl Leaving {
             }
             (Entry::DefinitionSaved(Some(saved)), _) => self.saved = Some(saved),
             (Entry::ClearedOut, _) => self.stage = Stage::SetAside,
+            (Entry::Sheltered(names), _) => {
+                self.state.iter_mut().zip(names).for_each(|(file, aside)| file.aside = aside);
+            }
             (Entry::PutBack(are_back), _) => {
                 let mut are_back = are_back.into_iter();
                 self.disks.retain(|_| are_back.next() == Some(false));

@@ -136,7 +136,7 @@ pub(super) fn uuids() -> impl Iterator<Item = Uuid> {
     entries(MARKS).filter_map(|path| path.file_stem()?.to_str()?.parse().ok())
 }
 
-pub(super) fn mark(uuid: Uuid) -> io::Result<()> {
+pub(crate) fn mark(uuid: Uuid) -> io::Result<()> {
     with_room(|| durable::replace(&mark_of(uuid), b"", PUBLIC))
 }
 

@@ -84,7 +84,7 @@ pub fn unsettled() -> Vec<Unsettled> {
         }
         // Without either, its Prepare has failed.
         if let Some(doubt) = ledger.doubt().filter(|_| !is_claimed(domain.uuid))
-            && (start_blocker::is_up(&domain) || !doubt.state.is_empty())
+            && (start_blocker::is_up(&domain) || doubt.brings_files)
         {
             let role = Role::Destination { source: doubt.source.clone(), address: doubt.address };
             all.push(Unsettled { id: doubt.id, domain, role });

@@ -55,8 +55,7 @@ impl Entered {
         let is_defined = Stamp::of(domain).map_err(io::Error::other)? != Stamp::Absent;
         let brings_files = copies_disks || !files_of(xml).is_empty();
         let state = state_copies::yet_to_be_made(libvirt, xml)?;
-        let this =
-            Self { _claim: Claim::new(domain.uuid), is_lasting: is_defined || !state.is_empty() };
+        let this = Self { _claim: Claim::new(domain.uuid), is_lasting: is_defined || brings_files };
         if is_defined {
             forget_old_checkpoints(libvirt, domain).map_err(io::Error::other)?;
         }
@@ -69,6 +68,8 @@ impl Entered {
             brings_files,
             is_hosts_own: is_defined && !brings_files,
             state,
+            may_have_run: false,
+            is_stranded: false,
         };
         ledger::append(domain, Entry::Arriving(arriving)).map(|()| this)
     }

@@ -60,6 +60,8 @@ fn look_at_mark(domain: &Domain, ledger: &Ledger) -> Seen {
         has_hook: ledger.needs_mark() && away::is_hook_in_force(),
         is_reclaimed: away::is_reclaimed(domain.uuid),
         has_returned: ledger.is_away() && away::has_returned(domain.uuid),
+        has_exposed_state: (ledger.departure.iter().flat_map(|leaving| &leaving.state))
+            .any(|file| file.is_exposed(domain.uuid)),
         ..Seen::default()
     }
 }
@@ -205,6 +207,10 @@ impl Runner<'_> {
                 }
                 set_state_aside().map(|()| Entry::ClearedOut)?
             }
+            Step::Shelter => {
+                let names = leaving.state.iter().map(|file| file.shelter(domain.uuid));
+                Entry::Sheltered(names.collect::<Result<_, _>>()?)
+            }
             Step::PutBack => {
                 leaving.state.iter().try_for_each(|file| file.put_back(libvirt, domain.uuid))?;
                 let are_back =
@@ -219,6 +225,7 @@ impl Runner<'_> {
             }
 
             Step::NoteUnused => Entry::Unused,
+            Step::Strand => Entry::Stranded,
             Step::KeepWord => {
                 let kind =
                     if arrival().brings_files { Kind::NeverRanOnFiles } else { Kind::NeverRan };
@@ -236,6 +243,9 @@ impl Runner<'_> {
                 if !arrival().is_hosts_own {
                     let title = "Its guest runs on another host; see `decant doctor`";
                     aside_definition::retire(connection, domain, title)?;
+                    for copy in &ledger.copies {
+                        stale_disks::set_aside(libvirt, &copy.clone().into(), Some(domain.uuid))?;
+                    }
                 }
                 Entry::Withdrawn
             }

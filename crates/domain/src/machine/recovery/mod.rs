@@ -11,7 +11,7 @@
 //!
 //!   destination   PREPARED ── Finish ──▶ IN DOUBT ── it runs, or word "it is yours" ──▶ kept
 //!                    │                    │  │ starts blocked
-//!                    ▼    proof of no use │  └─ word "it is elsewhere" ──▶ STALE: set the definition aside
+//!                    ▼    proof of no use │  └─ word "it is elsewhere" ──▶ STALE: set all aside
 //!                 UNUSED ◀────────────────┘                                  │
 //!                    └─ keep that word for the source ──▶ its state is SPENT ◀┘
 //!
@@ -20,7 +20,8 @@
 //!
 //! **Only a guest's owner may start it.** A source owns its guest only in HERE. In every other stage the start
 //! blocker is up, or [the mark](crate::recovery::away) that takes its place, whatever the guest's disks are.
-//! So it is on a destination that [lacks some of the guest's files](Ledger::lacks_files).
+//! So it is on a destination that [lacks some of the guest's files](Ledger::lacks_files), or that
+//! [has them in doubt](Ledger::is_stranded) with no definition.
 //!
 //! A pass takes each [`Step`] that is due, in their order, and stops at the first that fails. A step is done
 //! first, and its [`Entry`](crate::ledger::Entry) written then. So any step may be repeated, and a pass
@@ -57,6 +58,8 @@ pub(crate) struct Seen {
     pub has_returned: bool,
     /// Whether a file of [`Ledger::unwritten`] is still as Prepare has left it.
     pub lacks_variables: bool,
+    /// Whether its TPM's state is set aside in the directory that libvirt deletes.
+    pub has_exposed_state: bool,
     /// Whether its departure has completed in this very boot.
     pub has_just_completed: bool,
 }
@@ -76,7 +79,6 @@ pub(crate) enum Definition {
 pub(crate) enum Step {
     /// Puts a fleeting definition on the disk, if there is one.
     KeepFleeting,
-    WithdrawFleeting,
     /// Removes the files that a move has made, and has never copied into.
     RemoveBlanks,
 
@@ -91,11 +93,18 @@ pub(crate) enum Step {
     Undefine,
     /// Turns off the autostart of one that is to stay.
     KeepDefinition,
-    /// Marks the guest as away, or as incomplete here. With no hook to heed that, it raises the start blocker too.
+    /// Notes that an arrival in doubt has lost its definition, or is about to.
+    Strand,
+    /// Marks the guest as away, or as incomplete or in doubt here.
+    /// With no hook to heed that, it raises the start blocker too.
     Mark,
+    /// It lowers the start blocker, and so follows the mark.
+    WithdrawFleeting,
     SaveDefinition,
     /// Removes the saved definition, and sets the guest's state aside.
     ClearOut,
+    /// Takes a TPM's state that 0.4.0 has set aside out of libvirt's directory.
+    Shelter,
     /// Gives the files their names again, and libvirt the definition.
     PutBack,
     /// Ends a departure that has completed, once no definition is left.
@@ -107,7 +116,8 @@ pub(crate) enum Step {
     KeepWord,
     /// Notes that no verdict is needed.
     EndDoubt,
-    /// Sets aside the definition of a guest that has gone on elsewhere, unless it is the host's own.
+    /// Sets aside the copied disks of a guest that has gone on elsewhere, and its definition unless that is the
+    /// host's own.
     Retire,
     NoteWritten,
     /// Notes that no definition names an incomplete copy any more.
@@ -127,11 +137,10 @@ pub(crate) enum Step {
 }
 
 impl Step {
-    pub const ALL: [Self; 26] = {
+    pub const ALL: [Self; 28] = {
         use Step::*;
         [
             KeepFleeting,
-            WithdrawFleeting,
             RemoveBlanks,
             NoteReturn,
             Reclaim,
@@ -139,9 +148,12 @@ impl Step {
             SetAsideDisks,
             Undefine,
             KeepDefinition,
+            Strand,
             Mark,
+            WithdrawFleeting,
             SaveDefinition,
             ClearOut,
+            Shelter,
             PutBack,
             Release,
             NoteUnused,
@@ -181,7 +193,7 @@ pub(crate) fn is_idle(ledger: &Ledger, seen: Seen) -> bool {
         && !(is_complete && seen.definition != Definition::Lasting)
         && !(ledger.blocks_starts() || ledger.arrival.is_some() || has_spent_state(ledger))
         && !(ledger.lacks_files() || ledger.run.is_some())
-        && !(seen.is_blocked || seen.is_expected)
+        && !(seen.is_blocked || seen.is_expected || seen.has_exposed_state)
 }
 
 fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
@@ -197,6 +209,7 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
     let standing = ledger.arrival.as_ref().map(|arrival| arrival.stage);
     let exists = seen.is_known || seen.definition != Definition::None;
     let is_fleeting = seen.definition == Definition::Fleeting;
+    let is_to_be_withdrawn = seen.is_expected && !seen.is_active && is_fleeting;
     let is_away = ledger.is_away() && has_left != Some(false);
     let is_released = leaving.is_some_and(Leaving::is_complete) && !exists;
     let has_stale_disks = stage == Some(Stage::HandedOver) && ledger.has_stale_files();
@@ -206,7 +219,7 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
 
     match step {
         KeepFleeting => seen.is_expected && (seen.is_active || !is_fleeting),
-        WithdrawFleeting => seen.is_expected && !seen.is_active && is_fleeting,
+        WithdrawFleeting => is_to_be_withdrawn,
         RemoveBlanks => !ledger.blanks.is_empty() && !seen.is_active,
 
         // A QEMU that has got past the blocker proves nothing, since the guest may run elsewhere too. Nor does
@@ -232,12 +245,20 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
             has_stale_disks && is_abandoned && seen.has_just_completed && is_as_wished
         }
         SetAsideDisks => has_stale_disks && is_abandoned,
+        // Once this host may have run the guest, its source starts it only at an operator's word.
+        Strand => ledger.doubt().is_some_and(|doubt| {
+            (!exists || is_to_be_withdrawn)
+                && doubt.brings_files
+                && !doubt.may_have_run
+                && !doubt.is_stranded
+        }),
         Mark => {
-            (is_away && !is_released || lacks_files)
+            (is_away && !is_released || lacks_files || ledger.is_stranded())
                 && (!seen.is_marked || needs_blocker && !seen.is_blocked)
         }
         SaveDefinition => stage == Some(Stage::Startable) && is_abandoned && seen.is_known,
         ClearOut => stage == Some(Stage::Startable) && is_abandoned,
+        Shelter => seen.has_exposed_state,
         PutBack => leaving.is_some_and(|leaving| {
             has_left == Some(false) && (leaving.stage != Stage::Here || !leaving.disks.is_empty())
         }),
@@ -250,10 +271,9 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
             _ if seen.is_running => true,
             Standing::Stale => false,
             // An operator has removed the blocker, or has defined the domain again.
-            _ if exists => !seen.is_blocked,
-            // After a power cut these may be the guest's newest, and libvirt would make blank ones in their
-            // place. Only a verdict may remove them.
-            _ => doubt.state.is_empty(),
+            _ if exists => !seen.is_blocked && !doubt.is_stranded,
+            // After a power cut they may be the guest's newest, or stale. Only a verdict tells.
+            _ => !doubt.brings_files,
         }),
         Retire => standing == Some(Standing::Stale) && !seen.is_active,
         // A guest that runs all the same has come by libvirt's own migration.

@@ -2,7 +2,7 @@
 //!
 //! A move can stop after any of its writes. The power can go at any moment, which may undo any entry that was
 //! not synced, and the disk's file system can come back late. A pass can die between a step and its entry.
-//! A source may keep its definition, anyone may define the domain again, and an operator may reclaim a lost guest.
+//! A source may keep its definition, anyone may define the domain again on either host, and an operator may reclaim a lost guest.
 //! From every state, a host that is left alone and told the truth must come to rest with nothing left over.
 
 use std::collections::HashSet;
@@ -216,18 +216,22 @@ impl Host {
                 brings_files: self.has_files(),
                 is_hosts_own: was_defined && !self.has_files(),
                 state: self.state_files(),
+                may_have_run: false,
+                is_stranded: false,
             })),
             (1, true) => {
                 (self.qemu, self.state) =
                     (Some(false), if has_state { File::Named } else { File::Absent })
             }
             (2, true) => {
-                (self.has_blank, self.is_blocked) = (false, [true, was_defined || has_state]);
+                (self.has_blank, self.is_blocked) =
+                    (false, [true, was_defined || self.has_files()]);
                 self.append(Entry::Blanks(Vec::new()));
             }
             (3, true) => {
                 let variables = has_state.then(|| ("vars".into(), (0, 0)));
                 self.append(Entry::Finishing(Vec::from_iter(variables)));
+                self.disk = if self.case.has_disk { File::Named } else { File::Absent };
             }
             (4, true) => self.is_expected = !was_defined,
             (5, true) => {
@@ -251,6 +255,7 @@ impl Host {
                 self.definition = if was_defined { Definition::Lasting } else { Definition::None };
                 (self.qemu, self.is_moves_definition, self.is_expected) = (None, false, false);
                 (self.is_at_source, self.progress) = (Some(true), Some(10));
+                self.disk = File::Absent;
             }
             (10, _) => self.append(Entry::Unused),
             _ => self.progress = None,
@@ -337,7 +342,8 @@ impl Host {
             Step::KeepRun => self.has_kept_run = true,
             Step::KeepWord => self.has_word_for_source = true,
             Step::Retire if !self.ledger().arrival.as_ref().unwrap().is_hosts_own => {
-                self.undefine()
+                self.undefine();
+                self.disk = if self.disk == File::Named { File::Aside } else { self.disk };
             }
             Step::AllowStarts => self.is_blocked = [false; 2],
             Step::RestoreAutostart => self.has_autostart = true,
@@ -363,6 +369,7 @@ impl Host {
             Step::ClearOut => Entry::ClearedOut,
             Step::PutBack => Entry::PutBack(vec![self.is_mounted]),
             Step::NoteUnused => Entry::Unused,
+            Step::Strand => Entry::Stranded,
             Step::KeepWord | Step::Retire => Entry::Withdrawn,
             Step::EndDoubt if self.qemu == Some(true) => Entry::Kept,
             Step::EndDoubt => Entry::DoubtEnded,
@@ -372,8 +379,10 @@ impl Host {
             Step::RemoveBlanks => Entry::Blanks(self.ledger().blanks.clone()),
             Step::KeepRun => Entry::RunKept,
             Step::Discard => Entry::Discarded,
-            Step::NoteReturn | Step::LeaveToCaller => {
-                unreachable!("the model has no caller, and no operator who removes a blocker")
+            Step::NoteReturn | Step::LeaveToCaller | Step::Shelter => {
+                unreachable!(
+                    "the model has no caller, no old ledger, and nobody who removes a blocker"
+                )
             }
         })
     }
@@ -403,6 +412,13 @@ impl Host {
         self.qemu.is_none()
             && self.ledger().is_away()
             && self.ledger().departure.iter().any(is_open)
+    }
+
+    /// Whether a destination has a disk's copy and no definition, and was never about to resume the guest.
+    fn has_untried_copy(&self) -> bool {
+        let is_tried = self.ledger().run.is_some() || self.has_kept_run;
+        (!self.case.is_source && !is_tried)
+            && (self.disk == File::Named && self.definition == Definition::None)
     }
 
     fn is_undefine_next(&self) -> bool {
@@ -450,6 +466,11 @@ impl Host {
                     && self.is_lost()
                 {
                     add(&|host| host.definition = Definition::Lasting);
+                }
+                if self.has_untried_copy() {
+                    add(&|host| {
+                        (host.definition, host.is_moves_definition) = (Definition::Lasting, true)
+                    });
                 }
                 add(&|host| host.hear(choice || !(host.has_crossed || host.is_moves_definition)));
             }
@@ -557,7 +578,8 @@ impl Host {
                 (false, true) => !has_state || self.state == File::Named,
                 // A definition of the host's own keeps the files that it names.
                 (false, false) => {
-                    is_defined && is_awkward || !is_defined && self.state == File::Absent
+                    (is_defined && is_awkward || !is_defined && self.state == File::Absent)
+                        && self.disk != File::Named
                 }
             };
         is_as_wanted

@@ -61,6 +61,11 @@ impl OwnFiles {
         Self(directory.join("files"))
     }
 
+    /// The path of a file that is kept in the directory itself.
+    pub fn inside(&self, name: &Path) -> PathBuf {
+        self.0.join(name)
+    }
+
     /// Gives the file at `path` a name of decant's own.
     pub fn adopt(&self, path: &Path, name: &Path) -> io::Result<()> {
         self.make(name, || rename(path, name))
