@@ -171,7 +171,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [The checks from outside at 97772a54, and after its fixes](record-at-97772a54.md).
 - [The checks from outside up to 66ae006c](record-at-66ae006c.md).
 - [The checks from outside at 74fdd66f](record-at-74fdd66f.md), and a second reading of the tests that had changed.
-- [Two soaks at 075b75e9](soaks-at-075b75e9.md), and their untraced failures: SK12, TC8 and TC9.
+- [Two soaks at 075b75e9](soaks-at-075b75e9.md), which saw SK12, TC8 and TC9.
 
 ## Bugs
 
@@ -729,7 +729,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [A lost guest started with the template's UEFI variables](bug-lost-guest-starts-on-template-variables.md).
 - [`vm resolve --resume` dropped writes that the destination could have told of](bug-resume-drops-the-destinations-writes.md).
 - [A move was `completed`, and its guest had never run](bug-completed-guest-never-ran.md).
-- [R7-TC2](bug-old-disk-autostarts-a-guest.md). A host on an old disk autostarted a guest that had left it.
+- [R7-TC2](bug-old-disk-autostarts-a-guest.md). A host on an old disk autostarts a guest that has left it.
 - [R7-PG9](bug-remnant-takes-booked-room.md). A failed move's remnant takes another guest's room.
 - [R7-DR10](bug-rollout-goes-on-after-a-crash.md). A rollout goes on after a patched host has crashed.
 - [R7-TL1, R7-TL2, R7-TL3](bug-ceph-snapshot-freezes-the-guest.md). The snapshot that identifies an RBD image freezes its guest.

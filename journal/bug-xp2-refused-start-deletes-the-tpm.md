@@ -24,5 +24,7 @@ If libvirt gave up an incoming migration between its hooks `migrate` and `prepar
 | The start blocker, raised at `migrate` | It does not bar `virsh create`, and stays if libvirt gives up. |
 | **A random ticket in the XML** | Taken. `migrate` is the one hook that may rewrite that, and `prepare` is shown the result. |
 
-The cost is an element in the running domain's `<metadata>`, only for a guest that comes back to a host which bars it. The proxy takes it out of a caller's definition, but an offline migration leaves it in.
+A first version looked for the text `<metadata>`. It missed one that declares a namespace and added a second, so the guest lost all its metadata; an outside test found that. The ticket now goes before the last `</metadata>`, which is exact, since libvirt escapes every `<` outside that element.
+
+The cost is an element in the running domain's `<metadata>` for each return to a host which bars it, until the guest's next start. The proxy takes it out of a caller's definition, but an offline migration leaves it in.
 The test is `owner/announced-in-vain.sh`, under libvirt 9.0, 11.3 and 12.8.

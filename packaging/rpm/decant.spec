@@ -43,7 +43,7 @@ fi
 [ ! -d /run/systemd/system ] || systemctl disable --now decant-agent.service decant-proxy.service decant-controller.service decant-etcd.service decant-trial.service
 ! systemctl --quiet is-active decant-keep-kernel.service 2>/dev/null || systemctl stop decant-keep-kernel.service
 [ ! -d /run/systemd/system ] || systemctl stop decant-hold-reboot.service
-rm -f /run/libvirt/decant-drained /var/lib/libvirt/decant-has-controller /etc/decant/kernel-trial /etc/systemd/system.conf.d/00-decant-trial.conf
+rm -f /run/libvirt/decant-drained /etc/decant/kernel-trial /etc/systemd/system.conf.d/00-decant-trial.conf
 
 %files
 /usr/bin/decant

@@ -6,7 +6,9 @@ export SUITE=$1 MACHINE=pc-q35-7.2
 . "$(dirname "$0")/../libvirt/lib/hosts.sh"
 # shellcheck disable=SC2016 # The hook expands it.
 printf '#!/bin/sh\n[ "$2" != migrate ] || [ ! -e /run/refuse ]\n' | install -D /dev/stdin "$W/a/etc/libvirt/hooks/qemu.d/site"
-TABLE=$PROXY; host a; host b; boot a web "" "<metadata><own:note xmlns:own='urn:own'>kept</own:note></metadata>"; by_proxy web --persistent
+metadata="<metadata xmlns:own='urn:own'><own:note>kept<metadata>too</metadata></own:note></metadata>"
+[ "$1" != bookworm ] || metadata=
+TABLE=$PROXY; host a; host b; boot a web "" "$metadata"; by_proxy web --persistent
 await 30 runs b web || fail "it does not run on b"
 await 30 test ! -e "$W/a/var/lib/libvirt/qemu/save/web.save" || fail "the start blocker stays"
 qemus() { grep -c 'starting up' "$W/a/var/log/libvirt/qemu/web.log"; }
@@ -17,6 +19,6 @@ for start in "start web" "create $W/domain.xml"; do
 done
 rm "$W/a/run/refuse"
 { v b migrate --live --persistent web qemu+tcp://a/system && advances a web; } || bug "it cannot come back"
-v a dumpxml web | grep -q '>kept<' || bug "it has lost its metadata"
+[ -z "$metadata" ] || v a dumpxml web | grep -qF '>kept<metadata>too</metadata></own:note>' || bug "it has lost its metadata"
 ! v a dumpxml --inactive web | grep decant: || bug "its definition has changed"
 fine "only a migration has started it"

@@ -47,7 +47,6 @@ pub fn router(agent: Arc<Agent>, identity: Option<Identity>, doctor: Arc<Doctor>
         .on(route::SHUT_DOWN_DOMAIN, shut_down_domain)
         .on(route::FORGET_SHUTDOWN, forget_shutdown)
         .on(route::START_DOMAIN, start_domain)
-        .on(route::SETTLE_AUTOSTART, settle_autostart)
         .on(route::RUN_STEP, run_step)
         .on(route::HASH_OUTGOING, hash_outgoing)
         .on(route::HASH_INCOMING, hash_incoming)
@@ -124,10 +123,7 @@ async fn watch(Access(agent): Access) -> Response {
     lines(decant_http::reports(agent.changes.subscribe(), Pace::default(), move || agent.report()))
 }
 
-async fn deltas(Access(agent): Access, caller: Caller, Query(pace): Query<Pace>) -> Response {
-    if caller.require(|who| matches!(who, Principal::Controller(_))).is_ok() {
-        agent.note_controller();
-    }
+async fn deltas(Access(agent): Access, Query(pace): Query<Pace>) -> Response {
     lines(decant_http::deltas(agent.changes.subscribe(), pace, move || agent.report()))
 }
 
@@ -186,14 +182,6 @@ async fn forget_shutdown(access: Access, Path(uuid): Path<String>) -> Result<(),
 
 async fn start_domain(access: Access, Path(uuid): Path<String>) -> Result<(), ErrorResponse> {
     access.run(move |agent| agent.start_domain(&uuid)).await.map(drop)
-}
-
-async fn settle_autostart(
-    access: Access,
-    Path(uuid): Path<String>,
-    Json(word): Json<Tidy>,
-) -> Result<(), ErrorResponse> {
-    access.run(move |agent| agent.settle_autostart(&uuid, word.is_elsewhere)).await.map(drop)
 }
 
 async fn run_step(access: Access, Json(order): Json<StepOrder>) -> Result<(), ErrorResponse> {

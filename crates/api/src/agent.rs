@@ -179,9 +179,6 @@ pub struct Definitions {
     /// The IDs of Nova's suspended servers, if they are all that `drain_blocker` is about.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub suspended: Vec<String>,
-    /// The UUIDs of those whose autostart in this boot waits for [a controller's word](Tidy).
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub held_autostarts: Vec<String>,
 }
 
 /// What a controller knows as it has a host refuse starts.
@@ -532,11 +529,10 @@ pub struct IncomingDomain {
     pub images: Vec<Image>,
 }
 
-/// Tells a host on which a domain's QEMU ended in mid-move, or which has booted, whose the guest is.
+/// Tells a host on which a domain's QEMU ended in mid-move how the other host fared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tidy {
-    /// True removes its definition, or after a boot bars its starts. False gives it its autostart back, or lets
-    /// it start.
+    /// True removes its definition. False gives it its autostart back, or lets a destination start it.
     pub is_elsewhere: bool,
 }
 

@@ -19,7 +19,6 @@ mod destination;
 mod durable;
 mod guest_events;
 mod guest_state;
-pub mod held_autostarts;
 mod interfaces;
 mod inventory;
 mod job;

@@ -151,8 +151,7 @@ fn the_hooks_ticket_does_not_reach_a_definition() {
     let with = |notes| {
         server("", "").replace("<devices", &format!("<metadata>{notes}</metadata><devices"))
     };
-    let live =
-        with("<d:ticket xmlns:d='urn:decant:ticket'>1</d:ticket><n:ticket xmlns:n='urn:own'/>");
+    let live = with("<d:ticket xmlns:d='urn:decant:ticket:1'/><n:ticket xmlns:n='urn:own'/>");
     let (live, defined) = (parsed(&live), with("<n:ticket xmlns:n='urn:own'/>"));
     assert_eq!(
         live.without_edits_of_moves((&live, &live), |_| false),

@@ -167,7 +167,6 @@ impl Agent {
             let entries = self.host.lock().inventory.entries.clone();
             let is_reported = |name| entries.get(name).is_some_and(|it| !it.has_failed());
             if !(active.iter().all(|it| is_reported(&it.name))
-                && !decant_domain::held_autostarts::is_any_held()
                 && (was_drained || entries.values().all(is_at_rest)))
             {
                 return Err(Problem::new(ProblemKind::Conflict, "it is not empty"));

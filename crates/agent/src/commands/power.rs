@@ -1,10 +1,10 @@
-//! Shuts down a domain that cannot move, and starts it again after its host's drain. Makes a boot's autostarts.
+//! Shuts down a domain that cannot move, and starts it again after its host's drain.
 
 use std::time::{Duration, Instant};
 
 use decant_api::{Problem, ProblemKind};
+use decant_domain::Libvirt;
 use decant_domain::definition::{is_autostart_suspended, resume_autostart, suspend_autostart};
-use decant_domain::{Libvirt, held_autostarts};
 use decant_libvirt::{Connection, Domain};
 
 use super::Agent;
@@ -36,34 +36,16 @@ impl Agent {
         let ordered = Instant::now();
         self.switch_domain(uuid, |libvirt, domain, is_active| {
             if !is_active {
-                check_delay(ordered)?;
+                if ordered.elapsed() > MAX_START_DELAY {
+                    return Err(Problem::new(
+                        ProblemKind::Unavailable,
+                        "libvirtd is slow to answer",
+                    ));
+                }
                 libvirt.start(domain).map_err(internal)?;
             }
             resume_autostart(libvirt, domain).map_err(internal)?;
             self.forget_shutdown(uuid)
-        })
-    }
-
-    /// A controller watches this host, and so will be there to settle the autostarts of its next boot.
-    pub fn note_controller(&self) {
-        if self.config.vmm.libvirt.is_some() {
-            decant_threads::BACKGROUND.run("autostart", || {
-                if let Err(error) = held_autostarts::hold_at_boots() {
-                    tracing::warn!(%error, "the next boot's autostarts will not wait for a controller");
-                }
-            });
-        }
-    }
-
-    /// Acts on the word about a domain whose autostart has waited since the boot.
-    pub fn settle_autostart(&self, uuid: &str, is_elsewhere: bool) -> Result<(), Problem> {
-        let (ordered, settings) = (Instant::now(), self.libvirt()?);
-        self.switch_domain(uuid, |libvirt, domain, is_active| {
-            if is_active {
-                return Ok(());
-            }
-            check_delay(ordered)?;
-            settings.settle_autostart(libvirt, domain, is_elsewhere).map_err(internal)
         })
     }
 
@@ -115,12 +97,5 @@ impl Agent {
         }
         let active = libvirt.active_domains().map_err(internal)?;
         switch(&mut libvirt, &domain, active.iter().any(|it| it.uuid == domain.uuid))
-    }
-}
-
-fn check_delay(ordered: Instant) -> Result<(), Problem> {
-    match ordered.elapsed() > MAX_START_DELAY {
-        true => Err(Problem::new(ProblemKind::Unavailable, "libvirtd is slow to answer")),
-        false => Ok(()),
     }
 }

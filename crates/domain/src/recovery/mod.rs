@@ -2,7 +2,6 @@
 //! decides, from the domain's [ledger], and [`runner`] takes its steps.
 
 pub(crate) mod aside_definition;
-mod autostart;
 pub(crate) mod away;
 pub(crate) mod claim;
 pub(crate) mod notes;

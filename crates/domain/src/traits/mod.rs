@@ -228,7 +228,6 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
     let suspended = crate::suspended::servers(libvirt, &inactive).ok()?;
     let crashed = inactive.iter().filter(|domain| libvirt.has_crashed(domain).unwrap_or(false));
     let crashed = names(crashed.cloned().collect());
-    let held_autostarts = crate::held_autostarts::held_among(&inactive);
     let mut shut_off = names(inactive);
     shut_off.retain(|it| it != crate::workarounds::definition_probe::NAME);
     Some(Definitions {
@@ -237,7 +236,6 @@ fn definitions(libvirt: &mut Connection) -> Option<Definitions> {
         transient: names(libvirt.transient_domains().ok()?),
         drain_blocker: crate::suspended::drain_blocker(&suspended),
         suspended,
-        held_autostarts,
     })
 }
 

@@ -75,7 +75,6 @@ impl Leader {
                     Repair::ShutDown(uuid) => agent.shut_down_domain(uuid).await,
                     Repair::Start(uuid) => agent.start_domain(uuid).await,
                     Repair::ForgetShutdown(uuid) => agent.forget_shutdown(uuid).await,
-                    Repair::Autostart(uuid, word) => agent.settle_autostart(uuid, word).await,
                     Repair::Cancel(id) => agent.cancel(*id).await.map(drop),
                     Repair::StopWaiting(id) => agent.stop_waiting(*id).await.map(drop),
                     Repair::SourceLost(id, evidence) => agent

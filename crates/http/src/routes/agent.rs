@@ -88,9 +88,6 @@ routes! {
     /// Start a domain, unless it runs
     START_DOMAIN = POST "/v2/domains/{uuid}/start" as CONTROLLER_COMMAND,
         fn start_domain(uuid: &str) gives_nothing;
-    /// Make a domain's autostart that has waited since the boot, or bar it if its guest is elsewhere
-    SETTLE_AUTOSTART = POST "/v2/domains/{uuid}/autostart" as CONTROLLER_COMMAND,
-        fn settle_autostart(uuid: &str; takes Tidy) gives_nothing;
     /// Begin one of the steps by which this host patches itself, unless it has begun
     RUN_STEP = POST "/v2/steps" as CONTROLLER_COMMAND, fn run_step(; takes StepOrder) gives_nothing;
 

@@ -22,7 +22,9 @@ impl DomainXml<'_> {
         let mut edits = Edits::default();
         // `packaging/libvirt-hook` adds this to a guest that comes back to a host which bars it.
         let notes = self.all("metadata").flat_map(|metadata| metadata.children());
-        edits.remove(notes.filter(|note| note.has_tag_name(("urn:decant:ticket", "ticket"))));
+        edits.remove(notes.filter(|note| {
+            note.tag_name().namespace().is_some_and(|it| it.starts_with("urn:decant:ticket:"))
+        }));
         self.restore_attribute(&mut edits, origin, ("devices/tpm/backend", "persistent_state"));
         if live.has("memoryBacking/hugepages") {
             OWN_ACCESS

@@ -119,12 +119,6 @@ pub(in crate::state) fn validate(
         return Err(ReportError::TooMany(MAX_VMS, "domains that were shut down"));
     }
     check_names(shut_down.iter().flatten().flat_map(|(uuid, name)| [uuid, name]))?;
-    for held in definitions.iter().map(|it| &it.held_autostarts) {
-        if held.len() > MAX_VMS {
-            return Err(ReportError::TooMany(MAX_VMS, "autostarts"));
-        }
-        check_names(held)?;
-    }
     traits.iter_mut().for_each(bound_traits);
     needs.iter_mut().for_each(bound_needs);
     for names in definitions

@@ -33,8 +33,6 @@ pub enum Repair {
     Start(String),
     /// Have its host forget that it is to be started.
     ForgetShutdown(String),
-    /// Tell a host that has booted whether to make the autostart of the domain with this UUID.
-    Autostart(String, Tidy),
 }
 
 impl Fleet {
@@ -77,8 +75,9 @@ impl Fleet {
         }
         let mut orders = Vec::new();
         let unfinished = orphans.chain(redirected).chain(waiting);
-        let words = asked.chain(self.due_verdicts()).chain(self.due_autostarts());
-        for (host, repair) in unfinished.chain(held).chain(words).chain(locks) {
+        for (host, repair) in
+            unfinished.chain(held).chain(asked).chain(self.due_verdicts()).chain(locks)
+        {
             let count = under_way.entry(host).or_default();
             if *count >= MAX_REPAIRS || !self.is_reachable(host) {
                 continue;

@@ -668,33 +668,3 @@ fn a_domain_that_has_run_twice_is_not_moved_over_its_other_copy() {
     scans(&mut script, "b");
     script.fleet.migrate_vm("web", to_b()).unwrap();
 }
-
-#[test]
-fn a_boots_autostart_is_made_only_on_the_host_where_its_guest_has_last_run() {
-    let word_to = |script: &mut Script, host: &str| {
-        let held_autostarts = vec!["1".into()];
-        let definitions = decant_api::agent::Definitions { held_autostarts, ..Default::default() };
-        let report = script.report(host, None, None);
-        script.fleet.handle_report(Report { definitions: Some(definitions), ..report });
-        script.step().into_iter().find_map(|order| match order {
-            Order::Repair { host: to, repair: Repair::Autostart(_, word) } if to == host => {
-                Some(word.is_elsewhere)
-            }
-            _ => None,
-        })
-    };
-    let on_a = || {
-        let mut script = with_a_domain(Some(MigrationEngine::Decant));
-        script.step();
-        script
-    };
-    assert_eq!(word_to(&mut on_a(), "b"), Some(true));
-    // Only the store tells of it.
-    let mut script = on_a().with_a_new_controller();
-    script.fleet.handle_unreachable("a", "cut off");
-    assert_eq!(word_to(&mut script, "b"), Some(true));
-    let mut script = on_a();
-    script.reboots("a");
-    assert_eq!(word_to(&mut script, "b"), Some(true));
-    assert_eq!(word_to(&mut script, "a"), Some(false));
-}

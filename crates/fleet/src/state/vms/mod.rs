@@ -1,6 +1,5 @@
 //! What is known of each VM: where its copies are, whether it is alive, and its rules.
 
-mod autostarts;
 pub(super) mod boots;
 pub(in crate::state) mod forks;
 pub(super) mod index;

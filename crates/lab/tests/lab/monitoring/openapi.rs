@@ -255,7 +255,6 @@ fn an_agent_is_as_its_document_says() {
         api.exchange("POST /v2/domains/1/shutdown", NONE, 400);
         api.call("DELETE /v2/domains/1/shutdown", NONE);
         api.exchange("POST /v2/domains/1/start", NONE, 400);
-        api.exchange("POST /v2/domains/1/autostart", json!({ "is_elsewhere": false }), 400);
         let step = json!({
             "id": 1, "step": "install", "boot": "", "kernel": null, "reboot": "full",
             "timeout_ms": 1, "trial_ms": 1,
