@@ -203,6 +203,25 @@ fn a_slow_link_gets_compressed_blocks() {
 }
 
 #[test]
+fn a_disk_that_is_slow_over_each_request_gets_few_and_large_ones() {
+    for is_source in [true, false] {
+        let (copying, calls) = (Copying::onto_zeros(noise(1, 64 * MIB)), Arc::new(Mutex::new(0)));
+        let (slow, counted) =
+            (if is_source { &copying.disks } else { &copying.copies }, calls.clone());
+        slow[0].before(move |_| {
+            let mut one_at_a_time = counted.lock();
+            thread::sleep(std::time::Duration::from_millis(20));
+            *one_at_a_time += 1;
+            Ok(())
+        });
+        copying.open().pass(&copying.all(), Manner::OntoZeros).unwrap();
+        copying.assert_durable();
+        // Requests of 64 KiB would be 1,024, and the largest 128.
+        assert!(*calls.lock() < 600, "{calls:?}");
+    }
+}
+
+#[test]
 fn later_passes_overwrite_only_their_extents_and_zeros_too() {
     let copying = Copying::onto_zeros(noise(1, 4 * MIB + 512));
     let flow = copying.open();

@@ -7,6 +7,7 @@
 //! ```
 
 mod flow;
+mod request_size;
 mod session;
 mod worker;
 

@@ -289,6 +289,8 @@ impl Session<'_> {
         if pong.is_busy {
             self.stuck.on_progress();
         }
+        let done_bytes = self.flow.progress.lock().done_bytes;
+        self.workers.request_size.on_look(pong.is_busy || self.workers.is_reading(), done_bytes);
         if pong.has_moves && self.flow.route.is_background {
             self.yields_until = now + YIELD;
         }

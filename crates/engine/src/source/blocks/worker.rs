@@ -16,6 +16,7 @@ use decant_sabotage::Sabotage;
 use parking_lot::Mutex;
 
 use super::flow::BlockFlow;
+use super::request_size::RequestSize;
 use crate::intake::read_span;
 use crate::net::{Poller, Sender};
 use crate::source::buffer_pool::{BufferPool, Buffers};
@@ -25,9 +26,6 @@ use crate::source::connections::{Backpressure, MAX_LEASES};
 use crate::source::worker::MAX_WAITING_FRAMES;
 use crate::worker_pool::{Core, Job, Rank, Seat};
 
-/// Shorter reads and writes would cost a disk more than they save other moves in latency.
-const MIN_FRAME_BYTES: usize = 64 << 10;
-
 pub struct Workers {
     pub flow: Arc<BlockFlow>,
     pub seat: Seat,
@@ -35,6 +33,7 @@ pub struct Workers {
     pub poller: Poller,
     pub senders: Vec<Sender>,
     pub compression: Compression,
+    pub request_size: RequestSize,
     pub state: Mutex<State>,
     span: tracing::Span,
     buffer_pool: Arc<BufferPool>,
@@ -109,6 +108,7 @@ impl Workers {
             poller,
             senders,
             compression: Compression::new(features),
+            request_size: RequestSize::new(),
             state: state.into(),
             span: tracing::Span::current(),
             buffer_pool: BufferPool::shared(),
@@ -119,7 +119,7 @@ impl Workers {
     }
 
     pub fn frame_bytes(&self) -> usize {
-        self.flow.link.frame_bytes().clamp(MIN_FRAME_BYTES, MAX_FRAME_BYTES)
+        self.flow.link.frame_bytes().clamp(self.request_size.bytes(), MAX_FRAME_BYTES)
     }
 
     /// How many blocks are likely to fill a frame.
