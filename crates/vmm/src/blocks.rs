@@ -30,6 +30,11 @@ pub trait DiskReader: Send + Sync {
 
     /// Fills all of `into`.
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()>;
+
+    /// Fills each part from its offset. A reader may share work among them.
+    fn read_parts(&self, parts: &mut [(u64, &mut [u8])]) -> io::Result<()> {
+        parts.iter_mut().try_for_each(|(offset, into)| self.read(*offset, into))
+    }
 }
 
 /// A disk's copy. Calls that run at once never overlap, but may share a qcow2 cluster. Only a pass

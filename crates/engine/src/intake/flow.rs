@@ -70,17 +70,21 @@ pub fn regions(sizes: &[u64]) -> Result<Vec<RegionSize>, FlowError> {
     Ok(sizes.iter().enumerate().map(region).collect())
 }
 
-/// Fills `room` with the blocks of `span`. Past the disk's end they are zeros.
-pub fn read_span(
+/// Fills `room` with the blocks of the `spans`. Past the disk's end they are zeros.
+pub fn read_spans(
     disk: &dyn DiskReader,
     origin: Origin,
-    span: Span,
-    room: &mut [u8],
+    spans: &[Span],
+    mut room: &mut [u8],
 ) -> std::io::Result<()> {
-    let range = origin.bytes(span, disk.bytes());
-    let (inside, beyond) = room.split_at_mut(blocks::length(&range));
-    beyond.fill(0);
-    disk.read(range.start, inside)
+    let mut parts = Vec::from_iter(spans.iter().map(|&span| {
+        let range = origin.bytes(span, disk.bytes());
+        let own = room.split_off_mut(..span.bytes().len()).expect("there is room for each block");
+        let (inside, beyond) = own.split_at_mut(blocks::length(&range));
+        beyond.fill(0);
+        (range.start, inside)
+    }));
+    disk.read_parts(&mut parts)
 }
 
 impl Intake {
@@ -262,13 +266,10 @@ impl Intake {
         blocks: &mut Buffer,
     ) -> Result<ToReader, Shut> {
         self.gate.enter(session, |disks| {
-            let mut digests = Vec::new();
-            for &span in spans {
-                let room = blocks.refill(0, span.bytes().len());
-                read_span(&*disks[usize::from(origin.disk)], origin, span, room)?;
-                digests.extend(room.as_chunks().0.iter().flat_map(|it| hasher.hash(it).digest()));
-            }
-            Ok(ToReader::Digests(id, digests))
+            let room = blocks.refill(0, spans.iter().map(|span| span.bytes().len()).sum());
+            read_spans(&*disks[usize::from(origin.disk)], origin, spans, room)?;
+            let digests = room.as_chunks().0.iter().flat_map(|it| hasher.hash(it).digest());
+            Ok(ToReader::Digests(id, digests.collect()))
         })
     }
 }

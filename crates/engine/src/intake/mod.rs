@@ -15,7 +15,7 @@ use decant_vmm::blocks::{self, DiskWriter, FlowError, Handler, Ticket};
 use parking_lot::Mutex;
 
 use self::flow::Intake;
-pub use self::flow::{read_span, regions};
+pub use self::flow::{read_spans, regions};
 use crate::link::Link;
 use crate::net::{self, Connection, Error};
 use crate::secret;

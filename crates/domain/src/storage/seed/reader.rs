@@ -5,17 +5,22 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use decant_vmm::blocks::{BLOCK_BYTES, DiskReader};
 use parking_lot::RwLock;
 
 use super::direct::{BLOCK, DirectFile};
-use super::tables::{Geometry, Place, Run, Tables};
+use super::tables::{Geometry, Place, Tables};
 use crate::storage::nbd::Pool;
 
 /// How many blocks are read both ways before the file is trusted, and how often one that differs is read again.
 const SAMPLES: usize = 16;
 const SAMPLE_TRIES: usize = 4;
+
+/// With no job held, a cluster must be seen in its place at most this long before its batch is read, and after.
+/// To move it away and back in between takes two snapshots, a deletion, and the guest's writes among them.
+const RECENT: Duration = Duration::from_millis(100);
 
 /// One of a source's disks.
 pub(super) struct Reader {
@@ -33,6 +38,7 @@ struct Image {
     file: DirectFile,
     /// `None` for a raw image.
     tables: Option<Tables>,
+    opened: Instant,
 }
 
 impl Reader {
@@ -44,9 +50,11 @@ impl Reader {
         is_under_job: bool,
     ) -> io::Result<Self> {
         let image = match image {
-            Some((file, "raw")) => {
-                Some(Image { file: DirectFile::new(file, false)?, tables: None })
-            }
+            Some((file, "raw")) => Some(Image {
+                file: DirectFile::new(file, false)?,
+                tables: None,
+                opened: Instant::now(),
+            }),
             Some((file, "qcow2")) => Image::qcow2(DirectFile::new(file, false)?)?,
             _ => None,
         };
@@ -123,7 +131,8 @@ impl Reader {
 
 impl Image {
     fn qcow2(file: DirectFile) -> io::Result<Option<Self>> {
-        Ok(Geometry::read(&file)?.map(|found| Self { file, tables: Some(Tables::new(found)) }))
+        let opened = Instant::now();
+        Ok(Geometry::read(&file)?.map(|_| Self { file, tables: Some(Tables::new()), opened }))
     }
 }
 
@@ -133,30 +142,40 @@ impl DiskReader for Reader {
     }
 
     fn read(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
-        let (image, range) = (self.image.read(), offset..offset + into.len() as u64);
-        let (file, tables) = match &*image {
-            None => return self.read_by_qemu(offset, into),
-            Some(Image { file, tables: None }) => return file.read(offset, into),
-            Some(Image { file, tables: Some(tables) }) => (file, tables),
+        self.read_parts(&mut [(offset, into)])
+    }
+
+    fn read_parts(&self, parts: &mut [(u64, &mut [u8])]) -> io::Result<()> {
+        let image = self.image.read();
+        let Some(Image { file, tables: Some(tables), opened }) = &*image else {
+            return parts.iter_mut().try_for_each(|(offset, into)| match &*image {
+                Some(raw) => raw.file.read(*offset, into),
+                None => self.read_by_qemu(*offset, into),
+            });
         };
-        let runs_now = || -> io::Result<Option<Vec<Run>>> {
-            Geometry::read(file)?.map(|geometry| geometry.runs(file, range.clone())).transpose()
+        let recently = Instant::now().checked_sub(RECENT).filter(|_| !self.is_under_job);
+        let runs_of = |offset, into: &[u8], since| {
+            tables.runs(file, offset..offset + into.len() as u64, since)
         };
-        let runs = match self.is_under_job {
-            true => Some(tables.runs(file, range.clone())?),
-            false => runs_now()?,
-        };
-        for run in runs.iter().flatten() {
-            let part = &mut into[(run.range.start - offset) as usize..][..run.bytes()];
-            match run.place {
-                Place::File(offset) => file.read(offset, part)?,
-                Place::Zeros => part.fill(0),
-                Place::Qemu => self.read_by_qemu(run.range.start, part)?,
+        let mut places = Vec::new();
+        for (offset, into) in &mut *parts {
+            let runs = runs_of(*offset, into, recently.unwrap_or(*opened))?;
+            for run in runs.iter().flatten() {
+                let part = &mut into[(run.range.start - *offset) as usize..][..run.bytes()];
+                match run.place {
+                    Place::File(offset) => file.read(offset, part)?,
+                    Place::Zeros => part.fill(0),
+                    Place::Qemu => self.read_by_qemu(run.range.start, part)?,
+                }
+            }
+            places.push(runs);
+        }
+        let read_at = Instant::now();
+        for ((offset, into), runs) in parts.iter_mut().zip(places) {
+            if runs.is_none() || !self.is_under_job && runs != runs_of(*offset, into, read_at)? {
+                self.read_by_qemu(*offset, into)?;
             }
         }
-        match self.is_under_job || runs.is_some() && runs == runs_now()? {
-            true => Ok(()),
-            false => self.read_by_qemu(offset, into),
-        }
+        Ok(())
     }
 }

@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 
@@ -63,11 +64,14 @@ pub(super) struct Geometry {
 /// One block of a table.
 type Entries = Arc<[u64]>;
 
-/// An image's tables, each part as it was when it was first needed.
+/// An image's header and tables, each part as it was when it was last read. Many threads share each reading.
 pub(super) struct Tables {
-    pub geometry: Geometry,
-    cache: Vec<Mutex<Option<(u64, Entries)>>>,
+    header: Slot<Option<Geometry>>,
+    blocks: Vec<Slot<Entries>>,
 }
+
+/// What was read last, from which offset, and when that reading began.
+struct Slot<T>(Mutex<Option<(T, u64, Instant)>>);
 
 impl Geometry {
     /// `None` if the image is encrypted, or has a data file, subclusters or clusters below a block.
@@ -152,11 +156,6 @@ impl Geometry {
         }
     }
 
-    /// The runs of a range, by the tables as they are now.
-    pub fn runs(&self, file: &DirectFile, range: Range<u64>) -> io::Result<Vec<Run>> {
-        self.walk(range, |offset| read_block(file, offset))
-    }
-
     /// Gives `visit` each run that is in the file, with its offset there, until that returns `false`.
     pub fn scan(
         &self,
@@ -196,19 +195,42 @@ impl Geometry {
 }
 
 impl Tables {
-    pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, cache: (0..CACHED_BLOCKS).map(|_| None.into()).collect() }
+    pub fn new() -> Self {
+        let blocks = (0..CACHED_BLOCKS).map(|_| Slot(None.into())).collect();
+        Self { header: Slot(None.into()), blocks }
     }
 
-    pub fn runs(&self, file: &DirectFile, range: Range<u64>) -> io::Result<Vec<Run>> {
-        self.geometry.walk(range, |offset| {
+    /// The runs of a range, by readings that all began after `since`. `None` if the image has no [`Geometry`].
+    pub fn runs(
+        &self,
+        file: &DirectFile,
+        range: Range<u64>,
+        since: Instant,
+    ) -> io::Result<Option<Vec<Run>>> {
+        let block = |offset: u64| {
             // Tables lie at multiples of large powers of two.
             let slot = (offset.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % CACHED_BLOCKS;
-            match &mut *self.cache[slot].lock() {
-                Some((cached, entries)) if *cached == offset => Ok(entries.clone()),
-                slot => Ok(slot.insert((offset, read_block(file, offset)?)).1.clone()),
+            self.blocks[slot].get(offset, since, || read_block(file, offset))
+        };
+        let geometry = self.header.get(0, since, || Geometry::read(file))?;
+        geometry.map(|geometry| geometry.walk(range, block)).transpose()
+    }
+}
+
+impl<T: Clone> Slot<T> {
+    fn get(
+        &self,
+        offset: u64,
+        since: Instant,
+        read: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        match &mut *self.0.lock() {
+            Some((found, at, began)) if *at == offset && *began > since => Ok(found.clone()),
+            slot => {
+                let began = Instant::now();
+                Ok(slot.insert((read()?, offset, began)).0.clone())
             }
-        })
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The reader, the layout and the writer, held against QEMU's own tools. `make check` leaves these out.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -128,6 +129,49 @@ fn plain_data_is_read_without_qemu() {
         let reader = Reader::open(BYTES, image, no_qemu(), true).unwrap();
         assert!(read_all(&reader) == home.contents("base"), "{format}");
     }
+}
+
+/// The calls that read, of this thread so far.
+fn reads() -> u64 {
+    let mut counts = [0; 512];
+    let length = std::io::Read::read(&mut File::open("/proc/thread-self/io").unwrap(), &mut counts);
+    let counts = str::from_utf8(&counts[..length.unwrap()]).unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn scattered_blocks_share_their_readings_of_the_tables() {
+    let home = Home::new("qemu-img convert -O qcow2 base disk");
+    let image = Some((File::open(home.path("disk")).unwrap(), "qcow2"));
+    let (reader, mut blocks) =
+        (Reader::open(BYTES, image, no_qemu(), false).unwrap(), [[0; 4096]; 32]);
+    let mut parts =
+        Vec::from_iter((0..).step_by(256 << 10).zip(blocks.iter_mut().map(|it| &mut it[..])));
+    let before = reads();
+    reader.read_parts(&mut parts).unwrap();
+    // The header and two tables, before and after; and the count itself.
+    assert_eq!(reads() - before, 32 + 2 * 3 + 1);
+    let base = home.contents("base");
+    assert!(parts.iter().all(|(offset, block)| base[*offset as usize..].starts_with(block)));
+}
+
+/// The place that the cluster had is given to other data, just after the reader has last seen it there.
+#[test]
+fn with_no_job_a_cluster_that_has_moved_is_not_read_from_its_old_place() {
+    let home = Home::new(
+        "qemu-img convert -O qcow2 base disk; cp disk later; qemu-img snapshot -c brief later
+         qemu-io -c 'write -P 1 0 4k' later; qemu-img snapshot -d brief later
+         qemu-io -d unmap -c 'discard 1M 1M' -c 'write -P 2 1M 1M' later",
+    );
+    let (expected, later) = (home.contents("later"), fs::read(home.path("later")).unwrap());
+    let (image, server) =
+        (Some((File::open(home.path("disk")).unwrap(), "qcow2")), home.serve("later"));
+    let (reader, mut cluster) =
+        (Reader::open(BYTES, image, server.pool(), false).unwrap(), [0; 64 << 10]);
+    reader.read(0, &mut cluster).unwrap();
+    writable(&home.path("disk")).write_all_at(&later, 0).unwrap();
+    reader.read(0, &mut cluster).unwrap();
+    assert!(expected.starts_with(&cluster));
 }
 
 #[test]

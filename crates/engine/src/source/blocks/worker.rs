@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::flow::BlockFlow;
 use super::request_size::RequestSize;
-use crate::intake::read_span;
+use crate::intake::read_spans;
 use crate::net::{Poller, Sender};
 use crate::source::buffer_pool::{BufferPool, Buffers};
 use crate::source::codec_choice::MAX_FRAME_BYTES;
@@ -223,23 +223,21 @@ impl Workers {
         let disk = &*self.flow.disks[usize::from(batch.origin.disk)];
         let (mut digests, mut matched) = (digests.iter(), 0);
         body.clear();
-        for &span in &batch.spans {
-            if batch.work == Work::Mark {
-                body.mark(Run { span, fill: Fill::Zero });
-                continue;
-            }
-            read_span(disk, batch.origin, span, body.load(span.len()))?;
-            for page in span.pages() {
-                let block = body.next_loaded();
-                let is_there = digests
-                    .next()
-                    .is_some_and(|&digest| digest == self.flow.hasher.hash(block).digest());
-                matched += u32::from(is_there);
-                let omits_zeros = batch.work == Work::SendData || Sabotage::StaleBlocksKept.is_on();
-                match is_there || omits_zeros && is_zero(block) {
-                    true => body.skip_loaded(),
-                    false => body.add_loaded(page, true, |_| None),
-                }
+        if batch.work == Work::Mark {
+            batch.spans.iter().for_each(|&span| body.mark(Run { span, fill: Fill::Zero }));
+            return Ok(0);
+        }
+        read_spans(disk, batch.origin, &batch.spans, body.load(batch.blocks()))?;
+        let omits_zeros = batch.work == Work::SendData || Sabotage::StaleBlocksKept.is_on();
+        for page in batch.spans.iter().flat_map(|span| span.pages()) {
+            let block = body.next_loaded();
+            let is_there = digests
+                .next()
+                .is_some_and(|&digest| digest == self.flow.hasher.hash(block).digest());
+            matched += u32::from(is_there);
+            match is_there || omits_zeros && is_zero(block) {
+                true => body.skip_loaded(),
+                false => body.add_loaded(page, true, |_| None),
             }
         }
         Ok(matched)
