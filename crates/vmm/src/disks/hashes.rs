@@ -38,7 +38,10 @@ const COARSE_TICK: Duration = Duration::from_secs(2);
 
 const MAX_KEPT: usize = 4096;
 const BUFFER_BYTES: usize = 1 << 20;
-const BUFFERS: usize = 3;
+const BUFFERS: usize = 6;
+
+/// The kernel reads as far ahead as it is asked for at once, and otherwise only 128 KiB on most disks.
+const READ_BYTES: usize = 4 << 20;
 
 static KEPT: Mutex<BTreeMap<Inode, (Seal, Arc<Reading>)>> = Mutex::new(BTreeMap::new());
 
@@ -156,7 +159,9 @@ fn read_through_child(path: &str, wanted: &Weak<Reading>) -> io::Result<String> 
     let (output, theirs) = UnixStream::pair()?;
     output.set_read_timeout(Some(PATIENCE))?;
     rustix::net::sockopt::set_socket_send_buffer_size(&theirs, BUFFER_BYTES)?;
-    let mut child = (Command::new("cat").arg(path).stdin(Stdio::null()))
+    let mut child = Command::new("dd")
+        .args([&format!("if={path}"), &format!("bs={READ_BYTES}"), "status=none"])
+        .stdin(Stdio::null())
         .stdout(OwnedFd::from(theirs))
         .stderr(Stdio::piped())
         .spawn()?;

@@ -22,7 +22,7 @@ const MIB: u64 = 1 << 20;
 const BLOCK_BYTES: usize = 4096;
 const THREADS: u64 = 8;
 
-const BASE: &str = "base.qcow2";
+pub const BASE: &str = "base.qcow2";
 const BASE_MIB: u64 = 4096;
 /// An overlay has new data for the second of this many parts of its base.
 const OVERLAY_PARTS: u64 = 16;

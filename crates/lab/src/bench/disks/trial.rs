@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bare;
 use super::case::{Case, Scene};
-use super::image::Image;
+use super::image::{BASE, Image};
 use super::mover::{Journey, Mover};
 use super::report::{Figures, Run};
 use super::storage::Storage;
@@ -108,7 +108,10 @@ pub fn run_one(trial: &Trial, mut options: Options) -> Result<Run> {
     let replayed_writes = site.domain(DOMAIN).mailbox(&rig, to)?.stop_writing()?;
     let wrong_blocks = site.wrong_blocks(journey, replayed_writes)?;
     let (Measured { time, sent, returned, cpu_s, lost_work_s }, storage_s) = match compared {
-        Some(comparison) => (comparison, site.time_bare_read(journey)?),
+        Some(comparison) => (comparison, site.time_bare_read(&site.image.file(DOMAIN))?),
+        None if *case == Case::Overlay => {
+            (drain, site.time_bare_read(BASE)? + site.time_bare_copy(journey, data)?)
+        }
         None => (drain, site.time_bare_copy(journey, data)?),
     };
     let (drain_s, link_rate) = (time.end - time.start, plan.link_gbit * 125e6);
@@ -237,11 +240,10 @@ impl<'a> Site<'a> {
         bare::copy(&from.find(&self.image.file(DOMAIN))?, &to.path)
     }
 
-    fn time_bare_read(&self, journey: Journey) -> Result<Seconds> {
-        let find = |host| {
-            self.on(host).settle().and_then(|()| self.on(host).find(&self.image.file(DOMAIN)))
-        };
-        bare::read(&[&find(journey.from)?, &find(journey.to)?])
+    /// Of both hosts' copies of an `image`.
+    fn time_bare_read(&self, image: &str) -> Result<Seconds> {
+        self.storage.iter().try_for_each(Storage::settle)?;
+        bare::read(&[&self.storage[0].find(image)?, &self.storage[1].find(image)?])
     }
 
     /// Ends the domain, and compares its disk with a replay of so many writes.
