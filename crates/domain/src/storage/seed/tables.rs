@@ -129,9 +129,11 @@ impl Geometry {
                 continue;
             };
             let (l2, first) = entries_from(l2_offset, index)?;
-            for &entry in &l2[first..] {
-                let end = range.end.min((at + 1).next_multiple_of(self.cluster_bytes));
-                extend(&mut runs, at..end, self.place_of(entry).after(at % self.cluster_bytes));
+            // Nearly all of a thin disk's entries are empty.
+            for entries in l2[first..].chunk_by(|one, next| one | next == 0) {
+                let within = at % self.cluster_bytes;
+                let end = range.end.min(at - within + entries.len() as u64 * self.cluster_bytes);
+                extend(&mut runs, at..end, self.place_of(entries[0]).after(within));
                 at = end;
                 if at == range.end {
                     break;
