@@ -8,6 +8,6 @@
 
 **Fix.** The search for writers also reads the backing file of each loop device that is not read-only.
 
-**Cost.** A move fails while such a device is attached. The kernel's other holders, such as nfsd and LIO, are still not searched.
+**Cost.** A move fails while such a device is attached. [A later fix](bug-unannounced-writers.md) sees nfsd and LIO.
 
 **Test.** `disks/written-through-a-loop.sh`.

@@ -8,6 +8,6 @@
 
 **Fix.** Devices have a group of their own, with that flag. It is asked for opens and writes, not for closes, since LVM and libvirt open devices for writing and write nothing. QEMU's own writes keep the queue from running empty, so a look reads only as many events as were there at its start.
 
-**Cost.** Each of QEMU's writes to a device raises an event during a move. That was not measured. A writer that has closed the device by the next look is unseen if it wrote by AIO or a mapping, or if the kernel has no handles for `/dev`. One that uses another node of the device is never seen.
+**Cost.** Each of QEMU's writes to a device raises an event during a move. That was not measured. [A later fix](bug-unannounced-writers.md) counts closes too.
 
 **Test.** `disks/written-in-a-move.sh device`, and its control.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # written-in-a-move.sh file|device [by-stream] [control]: once a move has copied the start of a raw disk, another process writes there, and the guest
-# reads that. The move must fail, or take the write along. In the control, a device is only opened for writing, as LVM and libvirt do, and a file is
-# only read. Then the guest must move. libvirt has its default `remember_owner`.
+# reads that. The move must fail, or take the write along. In the control it is only read, as by udev and LVM, and the guest must move.
+# libvirt has its default `remember_owner`.
 export TRUST=1 TABLE="devices = ['/var/lib/libvirt/images/web.raw']"; [ "$1" = device ] || TABLE=
 # shellcheck source=lib/rig.sh
 . "$(dirname "$0")/lib/rig.sh"
@@ -19,7 +19,7 @@ decant vm migrate web --to b >"$W/outcome" 2>&1 & move=$!
 has_start() { for copy in "$W/b$IMAGES"/web.raw*; do cmp -s -n $((8 << 20)) "$disk" "$copy" && return; done; return 1; }
 await 60 has_start || fail "no copy: $(cat "$W/outcome")"
 if [ -z "$CONTROL" ]; then dd if="$W/new" of="$disk" bs=1M conv=fsync,notrunc status=none || fail dd
-elif [ "$1" = device ]; then : 3<>"$disk"; fi
+elif [ "$1" = device ]; then head -c 4096 "$disk" >/dev/null; fi
 before=$(ask a web "s 0 0 8192"); [[ $CONTROL || $before = *=187* ]] || fail "the guest does not see the write"
 release web BeforePause; wait $move; tail -n 2 "$W/outcome"
 if ! runs b web; then

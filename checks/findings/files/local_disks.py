@@ -154,7 +154,7 @@ HAS_SECRETS = any(Path(rig.DEBIAN, "usr").glob("lib/*/libvirt/connection-driver/
 
 def open_loop(file: Path) -> int:
     device = sh(f"losetup --find --show {file}")
-    loop = os.open(device, os.O_RDWR)
+    loop = os.open(device, os.O_RDONLY)
     sh(f"losetup -d {device}")
     return loop
 

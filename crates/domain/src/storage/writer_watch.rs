@@ -1,11 +1,12 @@
 //! Tells whether anyone but a disk's own writers has had one of its files open for writing. No bitmap has such a
 //! write, and the file's times do not show it beside those of its own writers.
 //!
-//! fanotify names each process that opens an image, or closes it after opening it for writing. A writer that has
-//! yet to close is looked for in `/proc` and among the loop devices, at the start and after each open by a stranger.
+//! fanotify names each process that opens an image, writes to it, or closes it after opening it for writing. That
+//! covers the kernel's own writers, such as nfsd. It tells of no write by AIO, a mapping or a loop device. So a writer
+//! that has yet to close is looked for in `/proc` and among the loop devices, at the start and after each open by
+//! a stranger.
 //!
-//! libvirt opens a base for writing whenever a domain on it stops, only to lock it, and LVM does so to devices.
-//! So of those two kinds, fanotify is asked for writes instead of closes.
+//! libvirt opens a base for writing whenever a domain on it stops, only to lock it. So a base's closes do not count.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -15,6 +16,7 @@ use std::{fs, io};
 
 use decant_vmm::storage::{Handle, Stat, Storage, is_helper, open_files};
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 
 /// libvirt's lock manager opens each image for writing, only to lock it.
 const LOCK_MANAGER: &str = "virtlockd\n";
@@ -114,10 +116,10 @@ impl WriterWatch {
         let stat = self.storage.cached_stat(handle)?;
         let real_name = fs::canonicalize(path).ok().and_then(|real| Some(real.file_name()?.into()));
         let file = Watched { path: path.into(), handle, stat, real_name, role };
-        let events = match (file.is_exclusive(), stat.is_device()) {
-            (true, false) => libc::FAN_OPEN | libc::FAN_CLOSE_WRITE,
-            (true, true) => libc::FAN_OPEN | libc::FAN_MODIFY,
-            (false, _) => libc::FAN_MODIFY,
+        let events = match file.role {
+            Role::Image => libc::FAN_MODIFY | libc::FAN_OPEN | libc::FAN_CLOSE_WRITE,
+            _ if file.is_exclusive() => libc::FAN_MODIFY | libc::FAN_OPEN,
+            _ => libc::FAN_MODIFY,
         };
         let watch = &mut self.watches[usize::from(stat.is_device())];
         match self.storage.watch_users(handle, events, *watch) {
@@ -233,31 +235,68 @@ impl WriterWatch {
         self.files.iter().filter(|file| file.is_exclusive())
     }
 
-    /// Whether that process has one of the files open for writing.
+    /// Whether that process has one of the files open for writing, by a descriptor or a shared mapping.
     fn has_open(&self, pid: u32) -> bool {
-        let open = open_files(pid.cast_signed()).unwrap_or_default();
-        open.iter().any(|(fd, name)| self.is_written_by(pid, *fd, name))
+        let by_descriptor = |(fd, name): (i32, PathBuf)| {
+            let inode = || {
+                let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).ok()?;
+                info.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok())
+            };
+            self.is_written_through(&format!("/proc/{pid}/fd/{fd}"), inode, &name)
+        };
+        let by_mapping = |(start, end, inode)| {
+            let link = format!("/proc/{pid}/map_files/{start:x}-{end:x}");
+            self.is_written_through(&link, || Some(inode), "".as_ref())
+        };
+        let maps = || fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
+        open_files(pid.cast_signed()).into_iter().flatten().any(by_descriptor)
+            || String::from_utf8_lossy(&maps()).lines().filter_map(shared_mapping).any(by_mapping)
     }
 
-    /// Follows a descriptor only if it seems to be a watched file's, since other storage may hang.
-    fn is_written_by(&self, pid: u32, fd: i32, name: &Path) -> bool {
-        let link = format!("/proc/{pid}/fd/{fd}");
+    /// Follows a link of `/proc` only if it may be a watched file's, since other storage may hang.
+    fn is_written_through(
+        &self,
+        link: &str,
+        inode: impl FnOnce() -> Option<u64>,
+        name: &Path,
+    ) -> bool {
         // The link's own mode tells how the file is open.
-        if !fs::symlink_metadata(&link).is_ok_and(|link| link.mode() & libc::S_IWUSR != 0) {
+        if !fs::symlink_metadata(link).is_ok_and(|link| link.mode() & libc::S_IWUSR != 0) {
             return false;
         }
-        let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/{fd}")).unwrap_or_default();
-        let inode = info.lines().find_map(|line| line.strip_prefix("ino:")?.trim().parse().ok());
+        let inode = inode();
         self.exclusive_files().any(|Watched { path, stat, .. }| {
-            // A kernel before 5.14 does not give the inode.
-            inode.map_or(name.file_name() == path.file_name(), |inode: u64| inode == stat.inode)
-                && is_at(stat, link.as_ref())
+            // A kernel before 5.14 does not give the inode, and a device may have any number of nodes.
+            let seems_it =
+                inode.map_or(name.file_name() == path.file_name(), |own| own == stat.inode);
+            (seems_it || stat.is_device()) && is_at(stat, link.as_ref())
         })
     }
 }
 
+/// The start, the end and the inode in a line of `/proc/PID/maps`, if that mapping is shared.
+fn shared_mapping(line: &str) -> Option<(u64, u64, u64)> {
+    let mut fields = line.split_whitespace();
+    let (start, end) = fields.next()?.split_once('-')?;
+    fields.next().filter(|rights| rights.ends_with('s'))?;
+    let address = |digits| u64::from_str_radix(digits, 16).ok();
+    Some((address(start)?, address(end)?, fields.nth(2)?.parse().ok()?))
+}
+
+/// It asks no file server.
 fn is_at(stat: &Stat, path: &Path) -> bool {
-    fs::metadata(path).is_ok_and(|file| (file.dev(), file.ino()) == (stat.device, stat.inode))
+    let wanted = StatxFlags::TYPE | StatxFlags::INO;
+    statx(CWD, path, AtFlags::STATX_DONT_SYNC, wanted).is_ok_and(|file| {
+        match FileType::from_raw_mode(file.stx_mode.into()) {
+            FileType::BlockDevice => {
+                stat.is_device() && makedev(file.stx_rdev_major, file.stx_rdev_minor) == stat.rdev
+            }
+            _ => {
+                let device = makedev(file.stx_dev_major, file.stx_dev_minor);
+                (device, file.stx_ino) == (stat.device, stat.inode)
+            }
+        }
+    })
 }
 
 fn is_stranger(pid: u32, own: &[u32]) -> bool {
