@@ -259,6 +259,16 @@ impl<'a> DomainXml<'a> {
         self.without(lines.chain(self.all("qemu:commandline/qemu:env").filter(|it| is_ours(*it))))
     }
 
+    /// The XML without the backing images of the disks that have those `targets`.
+    pub fn without_chains(&self, targets: &[&str]) -> String {
+        let is_meant = |disk: Node<'_, '_>| {
+            let target = disk.children().find(|child| is_named(*child, "target"));
+            target.and_then(|own| own.attribute("dev")).is_some_and(|own| targets.contains(&own))
+        };
+        let chains = self.all("devices/disk/backingStore");
+        self.without(chains.filter(|chain| chain.parent().is_some_and(is_meant)))
+    }
+
     pub(crate) fn root(&self) -> Node<'_, 'a> {
         self.0.root_element()
     }

@@ -22,6 +22,7 @@ use crate::carrier::{device_stream, emulator, flash, layout, qemu};
 use crate::copy::DomainCopy;
 use crate::guest_state::state_copies;
 use crate::metadata::Belongings;
+use crate::plan::flattening::definition_over;
 use crate::record::{Pause, Record, Side};
 use crate::recovery::notes::Entered;
 use crate::storage::arriving::ArrivingDisks;
@@ -144,9 +145,11 @@ impl Arrival {
         let proven = disks.after_prepare(job, process.pid());
         let proven = prepared.proven.insert(proven.map_err(failed)?);
         proven.heritage.id = Some(attempt.id);
-        let mut seedbed = None;
+        let (mut seedbed, mut definition) = (None, offer.definition.clone());
         if let Some(exported) = exported {
             let own = job.definition(domain).map_err(failed)?;
+            definition = definition_over(&exported.flat(), definition.as_deref(), own.as_deref())
+                .map_err(failed)?;
             let own_definition =
                 own.as_deref().map(DomainXml::parse).transpose().map_err(failed)?;
             let definitions = defined.iter().chain(&own_definition);
@@ -182,7 +185,7 @@ impl Arrival {
             side: Side::Destination { may_have_run: false },
             ..Record::of_source(domain, &process, Pause::None)?
         };
-        let (definition, checkpoints) = (offer.definition.clone(), offer.checkpoints.clone());
+        let checkpoints = offer.checkpoints.clone();
         let belongings = Belongings { definition, checkpoints, prepared_xml: Some(live) };
         belongings.save(file)?;
         let this = Self::start(DomainCopy::create(libvirt, file, record)?, belongings, invitation)?;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use decant_api::MigrationEngine;
 use decant_api::disks::{Below, Expected};
 use decant_libvirt::disks::{Disk, Source};
-use decant_libvirt::{Connection, Domain, Error};
+use decant_libvirt::{Connection, Domain, DomainXml, Error};
 
 use crate::plan::{DiskPlan, Handling, Located};
 use crate::storage::copies::estimate::thin_bytes;
@@ -150,6 +150,26 @@ pub(crate) fn check_own_definition(
     Ok(check_nothing_shows_through(&Vec::from_iter(flat.map(|it| &*it.target)), &disks)?)
 }
 
+/// On the destination: the definition that a domain is to get for the `offered` one. QEMU has opened the `flat` copies
+/// on nothing, and leaves unwritten what a resize adds to them. So no definition may put a backing file below one.
+pub(crate) fn definition_over(
+    flat: &[&Disk],
+    offered: Option<&str>,
+    own: Option<&str>,
+) -> Result<Option<String>, DiskError> {
+    let Some(xml) = offered.or(own).map(DomainXml::parse).transpose()? else { return Ok(None) };
+    let mut overlays = xml.disks();
+    overlays.retain(|disk| {
+        !disk.backing_formats.is_empty() && flat.iter().any(|copy| copy.image == disk.image)
+    });
+    let targets = Vec::from_iter(overlays.iter().map(|disk| &*disk.target));
+    match offered {
+        None => Ok(check_nothing_shows_through(&targets, &overlays).map(|()| None)?),
+        Some(offered) if targets.is_empty() => Ok(Some(offered.into())),
+        Some(_) => Ok(Some(xml.without_chains(&targets))),
+    }
+}
+
 /// Drops the proofs of what lies below those `targets`, and has the destination expect whole copies.
 pub(crate) fn flatten(
     libvirt: &mut Connection,
@@ -247,6 +267,20 @@ mod tests {
         check_nothing_shows_through(&["vda"], &disks(OVERLAY)).unwrap_err();
         check_nothing_shows_through(&["vda"], &disks(PLAIN)).unwrap();
         check_nothing_shows_through(&["vdb"], &disks(OVERLAY)).unwrap();
+    }
+
+    #[test]
+    fn a_definition_loses_the_chain_of_a_flat_copy_alone_and_one_that_stays_is_refused() {
+        let xml = |disk| {
+            format!("<domain><devices><disk><target dev='vda'/>{disk}</disk></devices></domain>")
+        };
+        let (overlay, flat, other) = (xml(OVERLAY), disks(PLAIN), disks("<source file='/other'/>"));
+        let over = |flat: &[Disk], offered, own| definition_over(&[&flat[0]], offered, own);
+        let stripped = over(&flat, Some(&overlay), None).unwrap().unwrap();
+        assert_eq!(Disk::all_in(&stripped).unwrap(), flat);
+        assert_eq!(over(&other, Some(&overlay), None).unwrap().as_ref(), Some(&overlay));
+        over(&flat, None, Some(&overlay)).unwrap_err();
+        assert_eq!(over(&other, None, Some(&overlay)).unwrap(), None);
     }
 
     #[test]

@@ -98,6 +98,12 @@ pub fn prepare(
 }
 
 impl Exported {
+    /// The copies that QEMU has opened on no backing image.
+    pub fn flat(&self) -> Vec<&Disk> {
+        let disks = self.0.iter().map(|(_, disk, _)| disk);
+        disks.filter(|disk| disk.image.is_some() && disk.backing_formats.is_empty()).collect()
+    }
+
     /// Gives the invitation that tells the host `source` what to copy, and where it may seed the copies.
     /// Call it once QEMU is known to have the `proven` files open. The domain's next start may get any of
     /// the `defined` disks.
