@@ -24,6 +24,13 @@ use crate::storage::nbd_server::{self, Beside, ExportError};
 
 const MARKER: &str = "decant-seeding";
 
+/// A dead agent's marker, from its first sweep to its second. libvirtd may pass on that agent's last command after
+/// the first. One that lives marks again [by itself](Tap::end).
+const SWEPT_MARKER: &str = "decant-seeding-swept";
+
+/// Begins the marker's line that has its agent's process ID.
+const AGENT: &str = "agent ";
+
 /// It is there for as long as QEMU's NBD server is a seeding's.
 const SOCKET: &str = decant_vmm::SEED_SOCKET;
 
@@ -227,7 +234,9 @@ impl Tap {
         let names = String::from_iter(self.nodes.iter().map(|node| format!("{}\n", node.name)));
         match File::create_new(self.directory.join(MARKER)) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
-            marker => marker?.write_all(names.as_bytes()),
+            marker => {
+                marker?.write_all(format!("{names}{AGENT}{}\n", std::process::id()).as_bytes())
+            }
         }
     }
 
@@ -242,7 +251,11 @@ fn export_name(disk: usize) -> String {
 
 /// Whether a seeding may have something in that QEMU.
 pub(super) fn is_marked(qemu: &Process) -> bool {
-    private_directory(qemu).is_ok_and(|directory| directory.join(MARKER).exists())
+    private_directory(qemu).is_ok_and(|directory| marker_in(&directory).is_some())
+}
+
+fn marker_in(directory: &Path) -> Option<PathBuf> {
+    [MARKER, SWEPT_MARKER].map(|name| directory.join(name)).into_iter().find(|path| path.exists())
 }
 
 /// Removes whatever a seeding has left. It may be repeated, and several processes may do it at once. A server
@@ -252,19 +265,25 @@ pub(super) fn sweep(
     (domain, qemu): (&Domain, &Process),
 ) -> Result<(), SeedError> {
     let directory = private_directory(qemu)?;
-    let nodes = match read_marker(&directory.join(MARKER)) {
+    let Some(marker) = marker_in(&directory) else { return Ok(()) };
+    let nodes = match read_marker(&marker) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         nodes => nodes?,
     };
     if nbd_server::is_at(&directory.join(SOCKET)) {
         nbd_server::stop(monitor, (domain, &directory.join(SOCKET)), Beside::Nothing)?;
     }
-    for node in nodes.lines() {
+    for node in nodes.lines().filter(|line| !line.starts_with(AGENT)) {
         for name in [Slot::A.name(), Slot::B.name(), COPY] {
             remove_bitmap(monitor, domain, node, name)?;
         }
     }
-    _ = fs::remove_file(directory.join(MARKER));
+    let agent = nodes.lines().find_map(|line| line.strip_prefix(AGENT)?.parse().ok());
+    let agent = agent.and_then(|pid| Process::adopt(pid).ok()?);
+    let is_last = !marker.ends_with(MARKER) || agent.is_some_and(|agent| agent.is_alive());
+    if is_last || fs::rename(&marker, directory.join(SWEPT_MARKER)).is_err() {
+        _ = fs::remove_file(marker);
+    }
     Ok(())
 }
 
