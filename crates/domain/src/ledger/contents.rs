@@ -29,9 +29,10 @@ pub(crate) struct Ledger {
     pub copies: Vec<Place>,
     /// The files that an arrival makes, for as long as they have a disk's own name and not its data.
     pub blanks: Vec<Blank>,
-    /// Whether an arrival has begun to copy a disk into a place that keeps its name, such as a device, which
-    /// the host's own definition names.
+    /// Whether an arrival has begun to copy a disk into a place that keeps its name, such as a device.
     pub is_half_copied: bool,
+    /// Those places, on which a definition that comes later could start the guest.
+    pub half_copies: Vec<HalfCopy>,
     /// An arrival whose guest may have run here, until that is among the [outcomes](super::outcomes).
     pub run: Option<Outcome>,
     /// The files of the UEFI variables as Prepare has left them, from Finish until they have the guest's.
@@ -113,6 +114,15 @@ pub(crate) struct Place {
     pub path: PathBuf,
     /// See [`decant_vmm::disks::place_id`].
     pub place: String,
+}
+
+/// A file or device that keeps its name while a disk is copied into it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HalfCopy {
+    #[serde(flatten)]
+    pub at: Place,
+    /// Whether the proxy's caller has chosen it. A cloud deletes such a one after a failed move.
+    pub is_callers: bool,
 }
 
 /// A file that a move makes for the copy of a disk.

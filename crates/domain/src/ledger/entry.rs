@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use decant_api::MigrationId;
 
 use super::contents::{
-    Arriving, Blank, Fingerprint, Leaving, Ledger, Place, Placeholder, ProofSnapshot, Stage,
-    Standing,
+    Arriving, Blank, Fingerprint, HalfCopy, Leaving, Ledger, Place, Placeholder, ProofSnapshot,
+    Stage, Standing,
 };
 use super::outcomes::{Kind, Outcome};
 use super::store::Durability;
@@ -45,8 +45,8 @@ pub(crate) enum Entry {
     Arriving(Arriving),
     /// Comes before the copies hold anything.
     Copying(Vec<Place>),
-    /// Says whether a definition here names a copy that is incomplete, before that holds anything.
-    HalfCopied(bool),
+    /// Comes before the copies that keep their names hold anything, and with none once they do not matter.
+    HalfCopied(Vec<HalfCopy>),
     /// Comes before Finish. It has the files that still lack the guest's UEFI variables.
     Finishing(Vec<(PathBuf, Fingerprint)>),
     /// Comes before the resume, and again if QEMU has refused that.
@@ -142,7 +142,7 @@ impl Ledger {
             }
             Entry::Copying(copies) => self.copies = copies,
             Entry::Making(blanks) | Entry::Blanks(blanks) => self.blanks = blanks,
-            Entry::HalfCopied(is_half_copied) => self.is_half_copied = is_half_copied,
+            Entry::HalfCopied(copies) => self.note_half_copies(copies),
             Entry::Finishing(variables) if stage == Some(Standing::Prepared) => {
                 self.stand(Standing::InDoubt);
                 self.unwritten = variables;
@@ -151,14 +151,20 @@ impl Ledger {
             Entry::RunKept => self.run = None,
             Entry::Stranded => self.arrival.iter_mut().for_each(|it| it.is_stranded = true),
             Entry::Reclaimed => {
-                (self.blanks, self.is_half_copied, self.unwritten) = Default::default();
+                (self.blanks, self.unwritten) = Default::default();
+                self.note_half_copies(Vec::new());
                 self.departure.iter_mut().for_each(|leaving| leaving.apply(Entry::Reclaimed));
             }
             Entry::Kept if stage.is_some() => {
-                (self.arrival, self.is_half_copied) = (None, false);
+                self.arrival = None;
+                self.note_half_copies(Vec::new());
                 self.take_in(true);
             }
-            Entry::DoubtEnded => self.arrival = None,
+            // Those copies are whole, and may be all that a lost guest has.
+            Entry::DoubtEnded => {
+                self.arrival = None;
+                self.note_half_copies(Vec::new());
+            }
             // The copies of a move in doubt may turn out stale, and are then set aside.
             Entry::CopiesConcluded { keeps } if !keeps || stage.is_none() => self.copies.clear(),
             Entry::Unused => {
@@ -172,7 +178,8 @@ impl Ledger {
                 match is_elsewhere {
                     true => self.stand(Standing::Stale),
                     false => {
-                        (self.arrival, self.copies, self.is_half_copied) = Default::default();
+                        (self.arrival, self.copies) = Default::default();
+                        self.note_half_copies(Vec::new());
                         self.take_in(true);
                     }
                 }
@@ -232,7 +239,12 @@ impl Ledger {
 
     /// Whether an arrival has left files under the guest's names that are not the guest's.
     pub fn lacks_files(&self) -> bool {
-        !self.blanks.is_empty() || self.is_half_copied || !self.unwritten.is_empty()
+        !self.blanks.is_empty() || self.has_stale_copy() || !self.unwritten.is_empty()
+    }
+
+    /// Whether a place that keeps its name has a copy that is not the guest's. One in doubt is whole, and may be.
+    pub fn has_stale_copy(&self) -> bool {
+        self.is_half_copied && self.doubt().is_none_or(|doubt| doubt.stage == Standing::Stale)
     }
 
     /// Whether nothing but a migration may start the guest here.
@@ -256,6 +268,10 @@ impl Ledger {
     /// The arrival whose guest may have run here, as the outcomes are to keep it.
     pub fn named_run(&self) -> Option<Outcome> {
         self.run.clone().map(|run| Outcome { vm: Some(self.name.clone()), ..run })
+    }
+
+    fn note_half_copies(&mut self, copies: Vec<HalfCopy>) {
+        (self.is_half_copied, self.half_copies) = (!copies.is_empty(), copies);
     }
 
     fn note_run(&mut self, may_run: bool) {
@@ -432,6 +448,31 @@ mod tests {
 
     fn id(last: char) -> MigrationId {
         format!("00000000000000a{last}").try_into().unwrap()
+    }
+
+    #[test]
+    fn a_copy_that_keeps_its_name_bars_starts_after_a_doubt_only_if_the_guest_is_elsewhere() {
+        let arriving = serde_json::json!({
+            "id": id('1'), "source": "a", "address": null, "stage": "prepared", "brings_files": true,
+            "is_hosts_own": false, "state": [],
+        });
+        let at = Place { path: "disk".into(), place: String::new() };
+        let mut in_doubt = Ledger::default();
+        in_doubt.apply(Entry::Arriving(serde_json::from_value(arriving).unwrap()));
+        in_doubt.apply(Entry::HalfCopied(vec![HalfCopy { at, is_callers: false }]));
+        in_doubt.apply(Entry::Finishing(Vec::new()));
+        assert!(!in_doubt.needs_mark());
+        let word = |is_elsewhere| Entry::Word { id: id('1'), is_elsewhere };
+        for (end, is_barred) in [
+            (Entry::DoubtEnded, false),
+            (word(false), false),
+            (word(true), true),
+            (Entry::Unused, true),
+        ] {
+            let mut ledger = in_doubt.clone();
+            ledger.apply(end);
+            assert_eq!(ledger.needs_mark(), is_barred, "{ledger:?}");
+        }
     }
 
     fn departing(id: MigrationId, aside: &str) -> Entry {

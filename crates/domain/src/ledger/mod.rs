@@ -18,8 +18,8 @@ use decant_libvirt::{Domain, Uuid};
 
 pub use self::contents::Asked;
 pub(crate) use self::contents::{
-    Arriving, Blank, Fingerprint, Leaving, Ledger, LeftDisk, Place, Placeholder, ProofSnapshot,
-    Stage, Standing, StateFile, StateKind,
+    Arriving, Blank, Fingerprint, HalfCopy, Leaving, Ledger, LeftDisk, Place, Placeholder,
+    ProofSnapshot, Stage, Standing, StateFile, StateKind,
 };
 pub(crate) use self::entry::{Entry, Fate};
 pub(crate) use self::store::Durability;

@@ -8,7 +8,7 @@ use crate::definition::{self, Stamp};
 use crate::destination::fleeting;
 use crate::guest_state::lacks_variables;
 use crate::ledger::outcomes::{self, Kind, Outcome};
-use crate::ledger::{self, Entry, Fate, Ledger, Stage};
+use crate::ledger::{self, Entry, Fate, HalfCopy, Ledger, Stage};
 use crate::machine::recovery::{Definition, Seen, Step, is_idle, next};
 use crate::storage::kept::parting;
 use crate::workarounds::tpm_placeholder::is_placeholder;
@@ -114,6 +114,7 @@ impl Runner<'_> {
             };
         }
         seen.lacks_variables = lacks_variables(&ledger.unwritten)?;
+        seen.has_half_copy = ledger.half_copies.iter().any(HalfCopy::may_be_there);
         if let Some(leaving) = &ledger.departure {
             let now = find_qemu(domain)?.and_then(|qemu| qemu.identity().ok());
             seen.has_later_qemu = match &leaving.qemu {
@@ -250,7 +251,7 @@ impl Runner<'_> {
                 Entry::Withdrawn
             }
             Step::NoteWritten => Entry::VariablesSettled,
-            Step::ForgetHalfCopy => Entry::HalfCopied(false),
+            Step::ForgetHalfCopy => Entry::HalfCopied(Vec::new()),
             Step::RemoveBlanks => {
                 let mut left = Vec::new();
                 for blank in &ledger.blanks {

@@ -497,8 +497,9 @@ impl ArrivingDisks {
         if self.blanks.take().is_some() {
             ledger::append(&self.domain, Entry::Blanks(Vec::new()))?;
         }
-        if self.targets.iter().any(|target| target.place == Place::Given && target.is_named) {
-            ledger::append(&self.domain, Entry::HalfCopied(true))?;
+        let half_copies = ledger::HalfCopy::all_in(&storage, &self.targets, !self.is_decants);
+        if !half_copies.is_empty() {
+            ledger::append(&self.domain, Entry::HalfCopied(half_copies))?;
         }
         proven.state.guard_against_power_cuts()?;
         if let Some(loan) = &self.loan {

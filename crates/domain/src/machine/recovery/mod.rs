@@ -60,6 +60,8 @@ pub(crate) struct Seen {
     pub lacks_variables: bool,
     /// Whether its TPM's state is set aside in the directory that libvirt deletes.
     pub has_exposed_state: bool,
+    /// Whether one of [`Ledger::half_copies`] may still be at its path.
+    pub has_half_copy: bool,
     /// Whether its departure has completed in this very boot.
     pub has_just_completed: bool,
 }
@@ -120,7 +122,7 @@ pub(crate) enum Step {
     /// host's own.
     Retire,
     NoteWritten,
-    /// Notes that no definition names an incomplete copy any more.
+    /// Notes that the guest can no longer start on an incomplete copy.
     ForgetHalfCopy,
 
     /// Lowers the start blocker.
@@ -213,7 +215,7 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
     let is_away = ledger.is_away() && has_left != Some(false);
     let is_released = leaving.is_some_and(Leaving::is_complete) && !exists;
     let has_stale_disks = stage == Some(Stage::HandedOver) && ledger.has_stale_files();
-    let lacks_files = seen.lacks_variables || ledger.is_half_copied || !ledger.blanks.is_empty();
+    let lacks_files = seen.lacks_variables || ledger.has_stale_copy() || !ledger.blanks.is_empty();
     // Without the hook the blocker must stay, though it bars an undefine and the guest's return too.
     let needs_blocker = ledger.needs_mark() && exists && !seen.has_hook;
 
@@ -279,7 +281,8 @@ fn is_due(step: Step, ledger: &Ledger, seen: Seen) -> bool {
         // A guest that runs all the same has come by libvirt's own migration.
         NoteWritten => !ledger.unwritten.is_empty() && (!seen.lacks_variables || seen.is_running),
         ForgetHalfCopy => {
-            ledger.is_half_copied && standing.is_none() && (!exists || seen.is_running)
+            let is_harmless = seen.is_running || !exists && !seen.has_half_copy;
+            ledger.is_half_copied && standing.is_none() && is_harmless
         }
 
         // With no domain there is nothing to start, and the name is free for another.

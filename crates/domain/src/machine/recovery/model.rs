@@ -374,7 +374,7 @@ impl Host {
             Step::EndDoubt if self.qemu == Some(true) => Entry::Kept,
             Step::EndDoubt => Entry::DoubtEnded,
             Step::NoteWritten => Entry::VariablesSettled,
-            Step::ForgetHalfCopy => Entry::HalfCopied(false),
+            Step::ForgetHalfCopy => Entry::HalfCopied(Vec::new()),
             Step::RemoveBlanks if self.is_mounted => Entry::Blanks(Vec::new()),
             Step::RemoveBlanks => Entry::Blanks(self.ledger().blanks.clone()),
             Step::KeepRun => Entry::RunKept,
