@@ -756,7 +756,9 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-LM4](bug-false-brownout.md). The time to define checkpoints is given as the guest's brownout.
 - [R7-SK2, R7-SK5](bug-disk-changes-under-a-filter.md). A disk with `copy_on_read` moved wrongly after a resize or a pivot.
 - [SK12](bug-zeros-under-an-unflushed-write.md). QEMU leaves zeros under an unflushed write, which the soak took for a loss.
-- [R7-SK10](bug-base-shows-through-a-regrown-disk.md). A base shows through a flattened disk that has shrunk and grown again.
+- [R7-SK10](bug-base-shows-through-a-regrown-disk.md). A base showed through a flattened disk that had shrunk and grown again.
+- [SK13](bug-late-bitmap-stays.md). A dead agent's last bitmap stayed in the guest's QEMU.
+- [The rests of XD1 and SK9](bug-unannounced-writers.md). Writers that a move did not see.
 - [R7-SK6](bug-prepare-repeats-a-refusal.md). A repeated `--prepare` gives a refusal that no longer holds.
 - [SK3](bug-shrink-under-a-filter.md). After a shrink and a growth under a filter, a guest read its old data.
 - [A move aborted QEMU 7.2, if a disk had subclusters and `copy_on_read`](bug-subclusters-under-a-filter.md).
@@ -765,7 +767,7 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [R7-XP7](bug-reclaim-leaves-the-call-open.md). After a guest was taken back, the proxy told Nova to delete its disk.
 - [A power cut just after a write emptied an arrived guest's TPM](bug-power-cut-empties-an-arrived-tpm.md).
 - [A backend's qcow2 over NBD, or its VDI file, loses the guest's writes in a move](bug-tables-in-the-backend.md).
-- [A cancelled move's copy in a device starts, if the guest is defined there later](bug-defined-after-a-cancel.md).
+- [A failed move's copy started, if the guest was defined there later](bug-defined-after-a-cancel.md).
 - [A mount that only the destination has within a virtiofs share is not seen](bug-mount-on-the-destination.md).
 - [A read-only virtiofs share with only directories at its top was refused](bug-share-of-directories.md).
 - [R7-LM8, R7-LM5](bug-small-writes-on-a-slow-path.md). On a slow path each small write cost 64 KiB, or waited behind 16 MiB.
