@@ -21,7 +21,7 @@ An outside test broke it within half an hour, both ways:
 | --- | --- |
 | A move completes while no controller leads, and the hosts then lose power. Or a guest is started anew on another host after its own has died, and that one reboots. | The registry or a dead host's last report still names the old host. So the guest's only home barred it, and turned its autostart off for good. |
 | A controller of 0.4.0, or a host that was removed | No word ever came, so no guest started, and a drain never ended. |
-| The guest is shut down on its new host before the old one boots | The registry has forgotten it, so the old copy started all the same. |
+| The guest is shut down on its new host before the old one boots | The registry has forgotten it, so the old copy started all the same. The real one was then barred, so no alarm kept a drain from moving the old over it. |
 
 The wrong guess was that the registry knows a guest's owner. It knows where one was last *seen to run*. The first two take only a plain power cut, which is worse than a bug that takes a rollback.
 
