@@ -19,6 +19,7 @@
 )]
 #![allow(unsafe_code)]
 
+mod aio;
 mod allocator;
 mod backing;
 mod blocks;
@@ -63,6 +64,7 @@ mod write_log;
 use std::io;
 use std::path::PathBuf;
 
+pub use aio::write_beside_others;
 pub use backing::check_regions;
 pub use blocks::{BlockTracker, DirtyRun};
 pub use check::{check_host, check_kernel, check_memory_dir, huge_tmpfs_options};

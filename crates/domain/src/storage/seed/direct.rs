@@ -74,8 +74,10 @@ impl DirectFile {
     }
 
     pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let file = if is_aligned(offset, data) { &self.direct } else { &self.cached };
-        file.write_all_at(data, offset)
+        match is_aligned(offset, data) {
+            true => decant_memory::write_beside_others(&self.direct, data, offset),
+            false => self.cached.write_all_at(data, offset),
+        }
     }
 
     pub fn zero(&self, range: Range<u64>) -> io::Result<()> {
@@ -123,7 +125,7 @@ fn is_aligned(offset: u64, bytes: &[u8]) -> bool {
 }
 
 /// Lends that many zeros, at an aligned address.
-fn with_aligned<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+pub(super) fn with_aligned<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
     let mut buffer = vec![0; bytes + BLOCK];
     let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
     work(&mut buffer[start..][..bytes])

@@ -27,6 +27,11 @@ impl RequestSize {
         self.bytes.load(Relaxed)
     }
 
+    /// Whether the disks are still busy with the largest requests.
+    pub fn is_largest(&self) -> bool {
+        self.bytes() == MAX_FRAME_BYTES
+    }
+
     /// Takes whether either host's disk had a request just now, and the flow's progress.
     pub fn on_look(&self, is_busy: bool, done_bytes: u64) {
         // One long stall says nothing of whether the link could carry more.

@@ -147,7 +147,9 @@ impl Workers {
         let task = state.backlog.take(self.batch_blocks()).expect("it has one");
         let (sockets, has_more) = (state.backpressure(most_leases), state.has_task());
         drop(state);
-        if has_more && sockets.is_starving() {
+        // Each worker is one request to the disk.
+        if has_more && (sockets.is_starving() || sockets.free > 0 && self.request_size.is_largest())
+        {
             self.wake_another();
         }
         let mut buffers = self.buffer_pool.take();
