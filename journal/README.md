@@ -79,6 +79,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [What a small move costs besides its bytes](small-moves.md), and why other moves go on through a long pause.
 - [Why a drain of real memory is slower than in 0.3.0](a-drain-of-real-memory.md): the profile, nine tries that failed, and what bounds each bar.
 - [Where a drain's time goes at 100 Gbit/s](a-drain-at-100-gbit.md): the roofline, the passes over each byte, and two aims that are missed.
+- [A guest whose busy pages are strewn over all its RAM](a-strewn-guest.md): what comparing its chunks costs and spares, and why twice the link is out of reach.
 - [A move's bulk streams serve the next](kept-streams.md), and [a retry sends only what differs](resuming-a-failed-attempt.md).
 - [Where a drain's CPU time goes](cpu-time-of-a-drain.md) on a Zen 3, and why fewer handshakes do not shorten it.
 - [A link behind a policer](behind-a-policer.md), and [what a destination's death costs a drain](a-destination-dies-in-a-drain.md).

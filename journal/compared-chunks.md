@@ -56,7 +56,7 @@ The last row deserves a quiet machine. Not built: synchronous write-protection, 
 Each comparison cost 0.25 CPU-s a GiB on that machine, and 0.13 on a Zen 5. So it is used only where it pays.
 
 - **Hot chunks,** by the sampler. Our first rule compared every chunk of a busy guest that the samples had not yet shown to be cold. By its arithmetic that is the first fifth of the cold memory too.
-  Now a changed sample must lie on both sides of the chunk, within a distance that shrinks as the first round goes on.
+  Now a changed sample must lie on both sides of the chunk, within a distance that shrinks as the first round goes on. [It also goes by what is left to send.](a-strewn-guest.md)
 - **Every chunk of a file, once the VMM faults much.** No sample shows reads. But KVM's faults on a file's unmapped pages count as the VMM's minor faults, so the first few MiB are tracked by page, and show it.
   This alone takes the reading guest from 1.59 s to 0.17.
 - **Nothing, unless the agent has two cores to spare.** Otherwise the time would come out of the drain. [That rule has gone](cost-of-precopy.md): compression has use for every core.
