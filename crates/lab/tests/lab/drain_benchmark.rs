@@ -35,7 +35,7 @@ fn decant_and_virsh_each_drain_the_domains_with_every_page_right() {
 #[test]
 fn decant_and_virsh_each_drain_domains_with_local_disks_with_every_block_right() {
     let workload = tempfile::NamedTempFile::new().unwrap();
-    fs::write(&workload, two_hosts(1.0, "guest = { memory_mib = 512, group = [{ rate = 500 }] }"))
+    fs::write(&workload, two_hosts(1.0, "guest = { memory_mib = 256, group = [{ rate = 500 }] }"))
         .unwrap();
     let mut bench = lab(&["bench", "drain", "--json", "--repeats=1", "--cores=0", "--shrink=8"]);
     bench.args(["--destinations=1", "--disks-gib=1", "--workload"]).arg(workload.path());
