@@ -13,11 +13,11 @@
 | Refuse a daemon that has a monitor | Most that a manager starts have one. |
 | **Ask the monitor, and read the command line only if there is none** | Either then names every driver. |
 
-**Fix.** `carrier/backends/storage_daemon.rs` passes only qemu-storage-daemon, and only if each node that it can write has one of seven drivers that keep no state. An NBD server at a socket or a loopback address is the same bug one step further, and is refused.
+**Fix.** `carrier/backends/storage_daemon.rs` passes only qemu-storage-daemon, and only if each node that it can write has one of seven drivers that keep no state. An NBD server on the backend's own host is the same bug one step further, and is refused. The first fix knew that only by a socket or a loopback address, and an outside test lost writes with each host's name.
 The lists of formats and modules are gone, so a guest that writes a qcow2 header to its raw disk no longer blocks a drain. The check of the page cache stays.
 
 **Cost.** A disk of SPDK's, or of any other program, no longer moves. Nor does one whose daemon's only monitor is kept by its manager, which takes 4 s to find.
 
-**Not covered.** What lies below a file or a device, such as a FUSE export of each host's own, is still what `vouched_servers` vouches for. The destination's daemon is judged once, at the admission.
+**Not covered.** What lies below a file or a device, such as a FUSE export of each host's own, or two other machines' servers of one image, is still what `vouched_servers` vouches for. The destination's daemon is judged once, at the admission.
 
-**Test.** `backends/tables-in-the-backend.sh` with `nbd`, `vdi` and `monitor`, and its controls, which must move. `backends/cache.sh qcow2` served the bytes of a qcow2 file as a raw disk, which is sound, and now uses that driver.
+**Test.** `backends/tables-in-the-backend.sh` with `nbd`, `vdi`, `monitor` and `own`, and its controls, which must move. `backends/cache.sh qcow2` served the bytes of a qcow2 file as a raw disk, which is sound, and now uses that driver.

@@ -381,7 +381,7 @@ fn local_server(source: Node<'_, '_>) -> Option<String> {
 }
 
 /// Whether that name or address leads each host to itself.
-pub fn is_loopback(host: &str) -> bool {
+fn is_loopback(host: &str) -> bool {
     match host.trim_matches(['[', ']']).parse::<IpAddr>().map(|it| it.to_canonical()) {
         Ok(address) => address.is_loopback() || address.is_unspecified(),
         Err(_) => {

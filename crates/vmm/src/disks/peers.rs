@@ -91,7 +91,7 @@ fn await_byte(mut client: &TcpStream, timeout: Duration) -> io::Result<()> {
 }
 
 /// Whether an address is this host's own, or means something only on its own link.
-fn is_local(address: IpAddr) -> io::Result<bool> {
+pub fn is_local(address: IpAddr) -> io::Result<bool> {
     let is_link_local = match address {
         IpAddr::V4(it) => it.is_link_local(),
         IpAddr::V6(it) => it.is_unicast_link_local(),

@@ -7,11 +7,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use decant_libvirt::disks::is_loopback;
 use decant_vmm::Monitor;
+use decant_vmm::disks::peers::is_local;
 use serde_json::{Value, json};
 
 pub(super) const PROGRAM: &str = "qemu-storage-daemon";
@@ -39,8 +40,8 @@ pub enum Unknown {
     )]
     Driver(String),
     #[error(
-        "writes to an NBD server on its own host, which may keep part of the disk in its memory; \
-         name a server that all hosts share"
+        "writes to an NBD server on its own host, or to one whose name does not resolve, which may \
+         keep part of the disk in its memory; name another machine's server, which all hosts share"
     )]
     OwnServer,
     #[error("has the argument `{0}`, which decant does not know; write each option's name in full")]
@@ -95,11 +96,19 @@ fn check_node(node: &Options) -> Result<(), Unknown> {
             return Err(Unknown::Driver(driver.clone()));
         }
         let host = node.get(&format!("{prefix}server.host"));
-        if driver == "nbd" && host.is_none_or(|host| is_loopback(host)) {
+        if driver == "nbd" && !host.is_some_and(|host| is_elsewhere(host)) {
             return Err(Unknown::OwnServer);
         }
     }
     Ok(())
+}
+
+/// Whether a name or address is known to lead away from this host.
+fn is_elsewhere(host: &str) -> bool {
+    (host.trim_matches(['[', ']']), 0).to_socket_addrs().is_ok_and(|addresses| {
+        let mut addresses = addresses.map(|address| address.ip().to_canonical());
+        addresses.all(|it| !it.is_unspecified() && is_local(it).is_ok_and(|is| !is))
+    })
 }
 
 fn ask_for_nodes(pid: i32, socket: &Path) -> io::Result<Vec<Options>> {
@@ -194,7 +203,7 @@ mod tests {
     fn only_listed_drivers_pass_in_any_form_of_command_line() {
         for sound in [
             "--daemonize --blockdev file,filename=a,,driver=qcow2 --export=vhost-user-blk,id=a",
-            "--blockdev driver=raw,file.driver=nbd,file.server.type=inet,file.server.host=store",
+            "--blockdev driver=raw,file.driver=nbd,file.server.type=inet,file.server.host=192.0.2.1",
             r#"--blockdev {"driver":"qcow2","read-only":true,"file":"base"}"#,
         ] {
             assert_eq!(judge(sound), Ok(()), "{sound}");
@@ -217,7 +226,10 @@ mod tests {
         }
         let is_sound =
             |file| check_node(&options_of(&json!({ "drv": "nbd", "file": file }))).is_ok();
-        assert!(is_sound("nbd://store:10809/a:b") && is_sound(r#"json:{"server.host":"store"}"#));
+        assert!(
+            is_sound("nbd://192.0.2.1:10809/a:b")
+                && is_sound(r#"json:{"server.host":"192.0.2.1"}"#)
+        );
         assert!(!is_sound("nbd://127.0.0.1:10809") && !is_sound("nbd+unix://?socket=/run/a"));
     }
 
