@@ -1,7 +1,7 @@
 # A guest whose busy pages are strewn over all its RAM
 
 **The problem.** One such domain of 20 GiB took 30% longer than under 4f8810de at 100 Gbit/s, and four times the link's 1.72 s. The aim was 4f8810de's time, and then twice the link's.
-**Neither is met.** The gap is now 14%, and what is left of it halves the work that the guest loses.
+**Neither is met.** With the guest below the gap was 19% and is now 14%, and for that the guest loses 0.4 s of work in place of 0.7.
 
     decant-lab bench drain --workload workloads/large/strewn.toml --link-gbit 100 --destinations 1
 
@@ -9,13 +9,13 @@ That guest makes 400,000 operations a second, half of them writes. It was writte
 
 ## The cause
 
-4f8810de [compares chunks](compared-chunks.md) only with two cores to spare, which it never has at this rate. So it tracks the guest by page, and the guest pays: it falls to 70 to 85% of its pace for most of the first round.
+4f8810de [compares chunks](compared-chunks.md) only with two cores to spare, which it never has at this rate. So it tracks the guest by page, and the guest pays. Tracked so, it falls to 70 to 85% of its pace for most of the first round.
 Since then chunks are compared whatever the cores. Here no chunk is cold, so most of the RAM is read twice and hashed twice.
 
 Three things in that were waste:
 
 - **Which chunks.** The rule asked how busy a chunk is, and not for how long it would still be tracked. A chunk that goes at the round's end is spared no fault, and costs as much as the first.
-- **The forecast.** It took a comparison for 0.4 µs a page until one had been timed, which is after the first round. A domain's takes 1.3 to 1.9. So the finish never began in time to leave the last chunks out.
+- **The forecast.** It took a comparison for 0.4 µs a page until one had been timed, which is after the first round. A domain's takes 1.5 to 2. So the finish never began in time to leave the last chunks out.
 - **The peeks.** Each read one compared page in 257, with a system call for each: 20,000 here. They came 32 times in the first round, and took a quarter of the finish's time, on up to eight threads.
 
 ## The changes
