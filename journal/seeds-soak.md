@@ -211,3 +211,18 @@ After their fixes, the moves that had shown SK1 passed 21 of 21 times on the thr
 
 **A cost.** With slow storage on QEMU 7.2, 6 of 20 moves of a busy qcow2 disk failed on f9563865, since the guest outpaced its copy. The others took 7 to 21 s, and no block was wrong.
 On 9ddefed3 none of 14 failed so, and those that were right took 3 to 7 s. The two were not run side by side. SD10's fix, which makes zeros wait for their cluster, is the likely cause. That was [SK11](bug-busy-disk-is-outpaced.md).
+
+## After the fixes of filters and unseen writers
+
+Each run had a fresh seed, and the machine a load of 30 to 240. No block was wrong in any. **That is not the thousand moves that a pass needs,** and [LS1](bug-ls1-suspend-after-the-guard.md) still fails a run now and then.
+
+| build | seeds | moves | wrong | causes |
+| --- | --- | --- | --- | --- |
+| c4307504 | 4 | 254 | 2 | The soak's: under QEMU 7.2 it drew subclusters with a filter, which [are refused](bug-subclusters-under-a-filter.md). It no longer does. |
+| 86a6ceb0 | 2 | 126 | 2 | [SK13](bug-late-bitmap-stays.md), and [a stale arrival's copies](bug-defined-after-a-cancel.md) |
+| A first form of the next | 2 | 94 | 9 | One slip of [XA3's fix](bug-defined-after-a-cancel.md), and eight of [the soak's own descriptors](bug-unannounced-writers.md) |
+| Just before 233013f1 | 3 | 198 | 0 | |
+| 233013f1 | 3 | 198 | 1 | LS1, in move 6.5 of seed 139079 on QEMU 7.2 |
+| e243f373 | 2 | 48 | 0 | |
+
+The judge's rule for subclusters has become [one for every qcow2 image](bug-zeros-under-an-unflushed-write.md), which has had no second reader.
