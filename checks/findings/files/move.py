@@ -291,7 +291,7 @@ class Move:
             say("   ", how, "->", said)
             # A guest that arrived paused has printed nothing, and belongs to its destination all the same.
             # So does one whose destination has lost power just as it was to resume it.
-            self.is_called_stale |= "is stale" in said and (self.plan.is_paused or self.plan.option == "--suspend" or self.was_cut_at_resume)
+            self.is_called_stale |= ("is stale" in said or "may be stale" in said) and (self.plan.is_paused or self.plan.option == "--suspend" or self.was_cut_at_resume)
             time.sleep(1)
             return False
         moves = [it for host in self.hosts.values() for it in host.report()["migrations"] if it["vm"] == self.name]

@@ -340,7 +340,7 @@ fn a_held_copy_is_never_resumed_once_either_host_has_told_any_leader_that_the_gu
             false => script.reboots("b"),
         }
         let refusal = script.fleet.resolve_vm("vm", ResolveVm { resume: true }).unwrap_err();
-        assert!(refusal.to_string().contains("is stale"), "{refusal}");
+        assert!(refusal.to_string().contains("may be stale"), "{refusal}");
         assert_eq!(script.fleet.migration(attempt.id).unwrap().timeline, arrival.timeline);
         script.fleet.resolve_vm("vm", ResolveVm { resume: false }).unwrap();
         assert_eq!(script.step(), release(false)[..usize::from(!is_removed)]);
