@@ -759,6 +759,8 @@ One file for each bug that was known at 1d217ea, or found since: how it showed, 
 - [SK12](bug-zeros-under-an-unflushed-write.md). QEMU leaves zeros under an unflushed write, which the soak took for a loss.
 - [R7-SK10](bug-base-shows-through-a-regrown-disk.md). A base showed through a flattened disk that had shrunk and grown again.
 - [SK13](bug-late-bitmap-stays.md). A dead agent's last bitmap stayed in the guest's QEMU.
+- [XA6](bug-mount-with-a-latin1-name.md). A mount whose name is not UTF-8 kept an agent from starting.
+- [XP7](bug-late-verdict-retires-a-returned-guest.md). A late verdict sets aside a guest that has come back by virsh.
 - [The rests of XD1 and SK9](bug-unannounced-writers.md). Writers that a move did not see.
 - [R7-SK6](bug-prepare-repeats-a-refusal.md). A repeated `--prepare` gives a refusal that no longer holds.
 - [SK3](bug-shrink-under-a-filter.md). After a shrink and a growth under a filter, a guest read its old data.

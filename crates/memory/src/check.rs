@@ -70,8 +70,9 @@ pub fn huge_tmpfs_options(memory_dir: &Path) -> Result<String, Error> {
     let not_huge = || Error::NotHugeTmpfs(memory_dir.to_owned());
     let device = memory_dir.metadata().map_err(|_| not_huge())?.dev();
     let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
-    let mounts = std::fs::read_to_string("/proc/thread-self/mountinfo");
+    let mounts = std::fs::read("/proc/thread-self/mountinfo");
     let mounts = mounts.map_err(Error::trying("list the mounts"))?;
+    let mounts = String::from_utf8_lossy(&mounts);
     let mount = mounts.lines().find(|mount| is_huge_tmpfs(mount, &device));
     mount.and_then(|mount| mount.rsplit(' ').next()).map(String::from).ok_or_else(not_huge)
 }

@@ -366,8 +366,7 @@ impl Storage {
     /// The mount that a file was found on.
     pub fn mount_of(&self, file: &Stat) -> io::Result<Option<Mount>> {
         let mounts = fs::read(format!("/proc/{}/mountinfo", self.pid))?;
-        let (mounts, id) = (String::from_utf8_lossy(&mounts), format!("{} ", file.mount));
-        Ok(mounts.lines().find(|line| line.starts_with(&id)).and_then(Mount::parse))
+        Ok(Mount::parse_all(&mounts).find_map(|(id, mount)| (id == file.mount).then_some(mount)))
     }
 
     /// A path by which another process can open a file.

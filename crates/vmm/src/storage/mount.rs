@@ -1,5 +1,7 @@
 //! One line of `/proc/PID/mountinfo`. See `proc_pid_mountinfo(5)`.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 use rustix::mount::MountFlags;
@@ -31,8 +33,16 @@ pub struct Mount {
 }
 
 impl Mount {
-    /// Reads one line.
-    pub fn parse(line: &str) -> Option<Self> {
+    /// Reads each line, and gives it with its mount's ID. A path need not be UTF-8.
+    pub fn parse_all(lines: &[u8]) -> impl Iterator<Item = (u64, Self)> {
+        lines.split(|&byte| byte == b'\n').filter_map(|line| {
+            let line = String::from_iter(line.iter().copied().map(char::from));
+            line.split(' ').next()?.parse().ok().zip(Self::parse(&line))
+        })
+    }
+
+    /// Each character of the `line` stands for one byte.
+    fn parse(line: &str) -> Option<Self> {
         let (mount, source) = line.split_once(" - ")?;
         let (mut mount, mut source) = (mount.split(' ').skip(3), source.split(' '));
         let (root, point) = (unescaped(mount.next()?), unescaped(mount.next()?));
@@ -71,12 +81,22 @@ impl Mount {
 /// The kernel writes these few characters in octal.
 fn unescaped(field: &str) -> PathBuf {
     let codes = [(r"\040", " "), (r"\011", "\t"), (r"\012", "\n"), (r"\054", ","), (r"\134", r"\")];
-    codes.iter().fold(field.to_owned(), |text, (code, it)| text.replace(code, it)).into()
+    let text = codes.iter().fold(field.to_owned(), |text, (code, it)| text.replace(code, it));
+    OsString::from_vec(text.chars().flat_map(u8::try_from).collect()).into()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mounts_point_keeps_its_bytes() {
+        for name in [&b"/caf\xe9"[..], "/caf\u{e9}".as_bytes()] {
+            let line = [b"9 1 0:5 / ", name, b" rw - tmpfs x rw\n"].concat();
+            let (id, mount) = Mount::parse_all(&line).next().unwrap();
+            assert_eq!((id, &*mount.point.into_os_string().into_vec()), (9, name));
+        }
+    }
 
     #[test]
     fn a_file_of_a_bound_overlay_is_found_in_its_upper_layer() {

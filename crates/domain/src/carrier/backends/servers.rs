@@ -145,8 +145,7 @@ impl Servers {
 
 /// The mounts of a process, or of `self`, by their IDs.
 pub fn mounts_of(process: &str) -> io::Result<BTreeMap<u64, Mount>> {
-    let mount = |line: &str| line.split(' ').next()?.parse().ok().zip(Mount::parse(line));
-    Ok(read_text(&format!("/proc/{process}/mountinfo"))?.lines().filter_map(mount).collect())
+    Ok(Mount::parse_all(&fs::read(format!("/proc/{process}/mountinfo"))?).collect())
 }
 
 /// A `share`, and where other storage is mounted in it.

@@ -100,8 +100,7 @@ impl Libvirt {
         let directories = self.directories.iter().filter(|_| !self.trusts_sources());
         for directory in directories.filter_map(|path| fs::canonicalize(path).ok()) {
             let mounts = fs::read(MOUNTS)?;
-            let mounts =
-                Vec::from_iter(String::from_utf8_lossy(&mounts).lines().flat_map(Mount::parse));
+            let mounts = Vec::from_iter(Mount::parse_all(&mounts).map(|(_, mount)| mount));
             for change in changes(&directory, &mounts) {
                 let directory = change.directory.display();
                 match change.make() {
@@ -130,7 +129,8 @@ mod tests {
     /// Each mount is its point, its options and its type. A change that needs a mount of its own has a `+`.
     fn plan(directory: &str, mounts: &[(&str, &str, &str)]) -> Vec<String> {
         let mounts = [("/", "rw", "ext4")].iter().chain(mounts).map(|(point, options, kind)| {
-            Mount::parse(&format!("9 1 0:5 / {point} {options} - {kind} x rw")).unwrap()
+            let line = format!("9 1 0:5 / {point} {options} - {kind} x rw");
+            Mount::parse_all(line.as_bytes()).next().unwrap().1
         });
         let show = |change: Change| {
             let own = if change.needs_own_mount { "+" } else { "" };
