@@ -33,3 +33,6 @@
 **Cost.** A guest with idle time catches up between its stops, so its writes slow only near 99%. It then hardly runs for some seconds, where its move used to fail. The relay keeps up to 16 MiB for each disk.
 
 **Tests.** `disks/outpaced-under-an-old-qemu.sh`, and the tests named `sk11_`. The relay's property test parks too. The soak no longer excuses this ending.
+
+**The throttle outlasted the writes.** An outside test had a guest burst during the bulk copy of a disk with an I/O thread. It was still throttled by 94 to 97% after 45 s, since only a mirror in step eased that.
+A window in which the guest writes under a quarter of what is copied now eases it too. The test is `the_throttle_eases_in_the_bulk_copy_once_the_guest_writes_little`.

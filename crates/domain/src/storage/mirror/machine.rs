@@ -28,6 +28,9 @@ const MAX_OUTPACED_WINDOWS: u8 = 10;
 /// [`WINDOW`] for which the mirror stays in step doubles it.
 const MAX_HALVINGS: u8 = 6;
 
+/// So does a window in which the guest writes less than this share of what is copied.
+const COPIED_PER_CALM_WRITE: u64 = 4;
+
 /// How long a backlog may stand still, while the guest's writes or a drain may be waiting for it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -272,8 +275,11 @@ impl Machine {
             (self.lowest_backlog, self.outpaced_windows) = (Some(now.backlog), 0);
         }
         let gain = before.backlog.saturating_sub(now.backlog);
-        if gain >= now.copied.saturating_sub(before.copied) / COPIED_PER_GAIN || limits.is_preempted
-        {
+        let copied = now.copied.saturating_sub(before.copied);
+        if gain > copied - copied / COPIED_PER_CALM_WRITE {
+            self.halvings = self.halvings.saturating_sub(1);
+        }
+        if gain >= copied / COPIED_PER_GAIN || limits.is_preempted {
             return Ok(None);
         }
         match self.writes {
@@ -383,6 +389,20 @@ mod tests {
             machine.throttle_percent()
         });
         assert_eq!(percents, [50, 0, 0]);
+    }
+
+    #[test]
+    fn the_throttle_eases_in_the_bulk_copy_once_the_guest_writes_little() {
+        let percents = |gain| {
+            let mut machine = Machine { halvings: 2, ..Machine::default() };
+            [1, 2, 3].map(|windows| {
+                let (copied, backlog) = (windows * 8 * MIB, (99 - windows * gain) * MIB);
+                let job = Job { state: JobState::Copying, copied, backlog, is_held: false };
+                machine.on_jobs(&[Some(job)], WINDOW, THROTTLING).unwrap();
+                machine.throttle_percent()
+            })
+        };
+        assert_eq!([percents(8), percents(4)], [[75, 50, 0], [75; 3]]);
     }
 
     #[test]
