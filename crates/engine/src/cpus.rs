@@ -94,3 +94,12 @@ mod tests {
         assert!(matches!(Cpus::new(&[100_000]), Err(Error::Cpu(100_000))));
     }
 }
+
+/// TRIAL
+pub fn x(name: &'static str, default: f64) -> f64 {
+    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        let all = std::env::var("DECANT_X").unwrap_or_default();
+        all.split(',').filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

@@ -6,7 +6,11 @@
 //! POLYVAL multiplies in Montgomery form: `a * b = a b x^-128`. A block of 16 words hashes to the sum of
 //! `word[i] * H^(16 - i)`, so with a table of those powers all 16 products are independent. For
 //! `word = lo + hi x^64`, a product is `(lo (power x^-64) + hi power) x^-64`. The table holds
-//! `power x^-64` too, which leaves four carry-less multiplications a word and one reduction a block.
+//! `power x^-64` too, which leaves one reduction a block.
+//!
+//! Each half of that product is `lo a + hi b`, for two halves `a` and `b` of the table. By Winograd's rule
+//! that is `(lo + b)(hi + a) + lo hi + a b`. Both halves share `lo hi`, and `a b` depends on the key alone.
+//! So a word takes three carry-less multiplications.
 
 use std::arch::x86_64::*;
 
@@ -17,6 +21,9 @@ const WORDS: usize = BLOCK_BYTES / size_of::<u128>();
 
 /// `x^63 + x^62 + x^57`: the middle terms of POLYVAL's modulus, divided by `x^64`.
 const MODULUS: i64 = 0xc2 << 56;
+
+/// Multiplies the high half of each word by a low one.
+const HI_BY_LO: i32 = 0x01;
 
 /// Swaps the 64-bit halves of each word.
 const SWAP_HALVES: i32 = 0b01_00_11_10;
@@ -53,10 +60,10 @@ impl Supported {
 
 /// POLYVAL under one key.
 pub(crate) struct WidePolyval {
-    /// `H^16` down to `H`.
-    powers: [u128; WORDS],
-    /// Each of `powers` times `x^-64`.
-    shifted: [u128; WORDS],
+    /// For each half of the product and each word, `b + a x^64`.
+    masks: [[u128; WORDS]; 2],
+    /// What all the `a b` add to a digest.
+    offset: u128,
     width: Supported,
 }
 
@@ -73,52 +80,62 @@ impl WidePolyval {
         for index in (1..WORDS).rev() {
             powers[index - 1] = multiply(powers[WORDS - 1], powers[index]);
         }
-        Self { powers, shifted: powers.map(|power| multiply(power, 1 << 64)), width }
+        let halves = |value: u128| [value & u128::from(u64::MAX), value >> 64];
+        let masks = [0, 1].map(|half| {
+            powers.map(|power| halves(power)[half] | halves(multiply(power, 1 << 64))[half] << 64)
+        });
+        // A block of zeros hashes to zero, but for the offset.
+        let mut offset = [Digest::default()];
+        Self { masks, offset: 0, width }.hash(&[[0; _]], &mut offset);
+        Self { masks, offset: u128::from_le_bytes(offset[0]), width }
     }
 
     #[target_feature(enable = "avx512f,vpclmulqdq")]
     fn hash_avx512(&self, blocks: &[Block], digests: &mut [Digest]) {
-        let [powers, shifted]: [[__m512i; 4]; 2] = transmute!([self.powers, self.shifted]);
+        let [low_masks, high_masks]: [[__m512i; 4]; 2] = transmute!(self.masks);
+        let add_product =
+            |sum, words| _mm512_xor_si512(sum, _mm512_clmulepi64_epi128::<HI_BY_LO>(words, words));
         for (block, digest) in blocks.iter().zip(digests) {
             let words: [__m512i; 4] = transmute!(*block);
-            let [mut low, mut high] = [_mm512_setzero_si512(); 2];
-            for ((words, power), shifted) in words.into_iter().zip(powers).zip(shifted) {
-                low = _mm512_xor_si512(low, _mm512_clmulepi64_epi128::<0x00>(words, shifted));
-                low = _mm512_xor_si512(low, _mm512_clmulepi64_epi128::<0x01>(words, power));
-                high = _mm512_xor_si512(high, _mm512_clmulepi64_epi128::<0x10>(words, shifted));
-                high = _mm512_xor_si512(high, _mm512_clmulepi64_epi128::<0x11>(words, power));
+            let shared = words.into_iter().fold(_mm512_setzero_si512(), add_product);
+            let [mut low, mut high] = [shared; 2];
+            for ((words, low_mask), high_mask) in words.into_iter().zip(low_masks).zip(high_masks) {
+                low = add_product(low, _mm512_xor_si512(words, low_mask));
+                high = add_product(high, _mm512_xor_si512(words, high_mask));
             }
             let [low, high] = [low, high].map(|sums| {
                 _mm256_xor_si256(_mm512_castsi512_si256(sums), _mm512_extracti64x4_epi64::<1>(sums))
             });
-            *digest = reduce(low, high);
+            *digest = reduce(low, high, self.offset);
         }
     }
 
     #[target_feature(enable = "avx2,vpclmulqdq")]
     fn hash_avx2(&self, blocks: &[Block], digests: &mut [Digest]) {
-        let [powers, shifted]: [[__m256i; 8]; 2] = transmute!([self.powers, self.shifted]);
+        let [low_masks, high_masks]: [[__m256i; 8]; 2] = transmute!(self.masks);
+        let add_product =
+            |sum, words| _mm256_xor_si256(sum, _mm256_clmulepi64_epi128::<HI_BY_LO>(words, words));
         for (block, digest) in blocks.iter().zip(digests) {
             let words: [__m256i; 8] = transmute!(*block);
-            let [mut low, mut high] = [_mm256_setzero_si256(); 2];
-            for ((words, power), shifted) in words.into_iter().zip(powers).zip(shifted) {
-                low = _mm256_xor_si256(low, _mm256_clmulepi64_epi128::<0x00>(words, shifted));
-                low = _mm256_xor_si256(low, _mm256_clmulepi64_epi128::<0x01>(words, power));
-                high = _mm256_xor_si256(high, _mm256_clmulepi64_epi128::<0x10>(words, shifted));
-                high = _mm256_xor_si256(high, _mm256_clmulepi64_epi128::<0x11>(words, power));
+            let shared = words.into_iter().fold(_mm256_setzero_si256(), add_product);
+            let [mut low, mut high] = [shared; 2];
+            for ((words, low_mask), high_mask) in words.into_iter().zip(low_masks).zip(high_masks) {
+                low = add_product(low, _mm256_xor_si256(words, low_mask));
+                high = add_product(high, _mm256_xor_si256(words, high_mask));
             }
-            *digest = reduce(low, high);
+            *digest = reduce(low, high, self.offset);
         }
     }
 }
 
-/// Adds up the lanes, and gives `high + low x^-64` by one step of Montgomery reduction.
+/// Adds up the lanes, and gives `offset + high + low x^-64` by one step of Montgomery reduction.
 #[inline]
 #[target_feature(enable = "avx2,pclmulqdq")]
-fn reduce(low: __m256i, high: __m256i) -> Digest {
+fn reduce(low: __m256i, high: __m256i, offset: u128) -> Digest {
     let [low, high] = [low, high].map(|sums| {
         _mm_xor_si128(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums))
     });
+    let high = _mm_xor_si128(high, transmute!(offset));
     let carry = _mm_clmulepi64_si128::<0x00>(low, _mm_set1_epi64x(MODULUS));
     transmute!(_mm_xor_si128(_mm_xor_si128(high, carry), _mm_shuffle_epi32::<SWAP_HALVES>(low)))
 }

@@ -92,7 +92,8 @@ impl CodecChoice {
             let is_steady = level <= STEADY.max(self.ladder[0]);
             self.backlog >= needed && (is_steady || reading * FADED >= needed)
         };
-        let chosen = self.allowed().rfind(has_time);
+        let floor = (crate::cpus::x("floor", 0.0) as usize).checked_sub(1).map(|it| self.ladder[it]);
+        let chosen = self.allowed().rfind(has_time).max(floor);
         self.backlog = self.backlog - self.backlog / MEMORY + reading / MEMORY;
         match chosen {
             Some(_) => self.frames_since_level = 0,

@@ -24,7 +24,7 @@ const READ_PAGES: u32 = 32;
 const MAPPED_READ_PAGES: u32 = 4;
 
 /// What comparing a page takes, until that has been measured.
-const USUAL_NANOS: u64 = 400;
+const USUAL_NANOS: u64 = 1000;
 
 pub struct Comparer {
     /// It has the deltas' key, so that a page is hashed once for both.
@@ -52,7 +52,7 @@ impl Comparer {
     pub fn new(ram: &Ram, key: &Key) -> Self {
         Self {
             hasher: fastest_hasher(key),
-            read_pages: if ram.is_mapped() { MAPPED_READ_PAGES } else { READ_PAGES },
+            read_pages: if ram.is_mapped() { MAPPED_READ_PAGES } else { crate::cpus::x("rp", READ_PAGES as f64) as u32 },
             chunks: ram.all().split(CHUNK_PAGES).map(|_| Mutex::default()).collect(),
             timed_pages: 0.into(),
             timed_nanos: 0.into(),
@@ -91,11 +91,23 @@ impl Comparer {
         Reading { comparer: self, round, digests: Vec::with_capacity(pages.len()), pages }
     }
 
-    /// The pages of `chunk` that may differ from the destination's copies, in order.
-    pub fn dirty(&self, ram: &Ram, chunk: Span) -> Result<Vec<Span>, Error> {
+    /// The pages of `chunks` that may differ from the destination's copies, in their order.
+    pub fn dirty(&self, ram: &Ram, chunks: &[Span]) -> Result<Vec<Span>, Error> {
+        let (mut buffer, mut dirty) = (vec![[0; PAGE_BYTES]; self.read_pages as usize], Vec::new());
+        for &chunk in chunks {
+            dirty.extend(self.dirty_in(ram, chunk, &mut buffer)?);
+        }
+        Ok(dirty)
+    }
+
+    fn dirty_in(
+        &self,
+        ram: &Ram,
+        chunk: Span,
+        buffer: &mut [[u8; PAGE_BYTES]],
+    ) -> Result<Vec<Span>, Error> {
         let (began, data) = (Instant::now(), ram.data_in(chunk)?);
         let mut live = [ZEROS; CHUNK_PAGES as usize];
-        let mut buffer = vec![[0; PAGE_BYTES]; self.read_pages as usize];
         for part in data.iter().flat_map(|span| span.split(self.read_pages)) {
             let copies = &mut buffer[..part.len() as usize];
             ram.read(part, copies.as_flattened_mut())?;
@@ -123,19 +135,29 @@ impl Comparer {
         Ok(dirty)
     }
 
-    /// Whether a page that is no hole has been dirtied since it was queued. It is only for planning.
-    pub fn seems_dirty(&self, ram: &Ram, page: Page) -> bool {
-        let (span, mut copy) = (Span::page(page), [0; PAGE_BYTES]);
-        let live = ram.read(span, &mut copy).map(|()| self.hasher.hash(&copy).digest());
-        live.is_ok_and(|live| {
-            self.with(span, |it| !(it.is_queued(page) || it.is_clean(page, live))) == Some(true)
-        })
+    /// How many of `pages`, which are no holes, have been dirtied since they were queued. It is only for
+    /// planning.
+    pub fn count_dirty(&self, ram: &Ram, pages: &[Page]) -> usize {
+        let (mut buffer, mut count) = (vec![[0; PAGE_BYTES]; READ_PAGES as usize], 0);
+        for pages in pages.chunks(buffer.len()) {
+            let spans = Vec::from_iter(pages.iter().map(|&page| Span::page(page)));
+            let copies = &mut buffer[..pages.len()];
+            if ram.read_sparse(&spans, copies.as_flattened_mut()).is_err() {
+                continue;
+            }
+            for (&page, copy) in pages.iter().zip(copies) {
+                let live = self.hasher.hash(copy).digest();
+                let is_dirty = |it: &mut ChunkDigests| !(it.is_queued(page) || it.is_clean(page, live));
+                count += usize::from(self.with(Span::page(page), is_dirty) == Some(true));
+            }
+        }
+        count
     }
 
     /// How long one worker takes to compare so many pages of data.
     pub fn time_for(&self, pages: u64) -> Duration {
         let nanos = self.timed_nanos.load(Relaxed).checked_div(self.timed_pages.load(Relaxed));
-        Duration::from_nanos(pages * nanos.unwrap_or(USUAL_NANOS))
+        Duration::from_nanos(pages * nanos.unwrap_or(crate::cpus::x("usual", USUAL_NANOS as f64) as u64))
     }
 
     pub fn compared_bytes(&self) -> u64 {

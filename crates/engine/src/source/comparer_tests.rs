@@ -120,6 +120,19 @@ fn exactly_the_changed_pages_are_dirty_before_and_after_going_over_to_pages() {
 }
 
 #[test]
+fn a_peek_counts_each_changed_page_that_it_samples_for_many_until_that_is_queued() {
+    for mut it in Compared::of_each_kind() {
+        let dirty = |it: &Compared| it.log().peek().unwrap().suspects.dirty;
+        it.guest.write(3, 2);
+        assert_eq!(dirty(&it), 0);
+        it.guest.write(257, 2);
+        assert_eq!(dirty(&it), 257);
+        it.scan();
+        assert_eq!(dirty(&it), 0);
+    }
+}
+
+#[test]
 fn a_page_that_changes_back_after_a_retransmission_is_dirty() {
     for mut it in Compared::of_each_kind() {
         it.guest.write(3, 2);

@@ -36,6 +36,7 @@ use decant_memory::{
     Coarse, DiscardLog, Doubt, Error as MemoryError, Ram, Tracker, Usage, WriteLog,
 };
 use decant_protocol::backlog::DiskTicket;
+use decant_protocol::cast::narrow;
 use decant_protocol::delta::Key;
 use decant_protocol::{CHUNK_PAGES, Page, PageSet, Round, Span};
 use decant_sabotage::Sabotage;
@@ -59,8 +60,11 @@ const WALK_PAGES: u32 = 128 * CHUNK_PAGES;
 /// So few dirty ranges among those add little to the time of their scan.
 const MAX_CLEAN_RUNS: usize = 256;
 
-/// A peek compares one page in this many. It is prime, so as not to fall in step with the guest.
-const PROBE_STRIDE: u32 = 257;
+/// A peek compares one page in this many at most. It is odd, so as not to fall in step with the guest.
+const MIN_PROBE_STRIDE: u64 = 257;
+
+/// It compares no more than about so many, which give the dirty share to a percent or two.
+const MAX_PROBES: u64 = 1024;
 
 pub struct DirtyLog {
     pub disks: DiskBarrier,
@@ -260,11 +264,14 @@ impl DirtyLog {
     pub fn peek(&self) -> Result<Peek, MemoryError> {
         self.tracker.refresh()?;
         let (parts, next) = (Vec::from_iter(self.ram.all().split(WALK_PAGES)), AtomicUsize::new(0));
+        let compared = self.all().split(CHUNK_PAGES).filter(|&it| self.tracked(it) == Tracked::Compared);
+        let compared_pages = compared.map(|it| u64::from(it.len())).sum::<u64>();
+        let probe_stride = narrow((compared_pages / crate::cpus::x("probes", MAX_PROBES as f64) as u64).max(MIN_PROBE_STRIDE) | 1);
         // A part that is armed takes far longer than one that is not, so walkers take them one by one.
         let walk = || {
             let mut found = Peek::default();
             while let Some(&part) = parts.get(next.fetch_add(1, Ordering::Relaxed)) {
-                found.add(self.peek_at(part)?);
+                found.add(self.peek_at(part, probe_stride)?);
             }
             Ok::<_, MemoryError>(found)
         };
@@ -279,7 +286,7 @@ impl DirtyLog {
         })
     }
 
-    fn peek_at(&self, span: Span) -> Result<Peek, MemoryError> {
+    fn peek_at(&self, span: Span, probe_stride: u32) -> Result<Peek, MemoryError> {
         let began = thread_cpu_time();
         let (dirty, chunks) = self.find_dirty(span, Ram::likely_data_in)?;
         let is_clean = dirty.len() <= MAX_CLEAN_RUNS
@@ -288,16 +295,17 @@ impl DirtyLog {
             true => ScanTime { pages: span.len().into(), time: thread_cpu_time() - began },
             false => ScanTime::default(),
         };
-        let mut suspects = Suspects::default();
+        let (mut pages, mut probes) = (0, Vec::new());
         for (run, ()) in runs(chunks.iter().copied(), |_| ()) {
             for data in self.ram.likely_data_in(run)? {
-                let probes = data.pages().filter(|page| page.is_multiple_of(PROBE_STRIDE));
-                let dirty = probes.filter(|&page| self.compared().seems_dirty(&self.ram, page));
-                suspects.dirty += dirty.count() as u64 * u64::from(PROBE_STRIDE);
-                suspects.pages += u64::from(data.len());
+                let first = data.start.next_multiple_of(probe_stride);
+                probes.extend((first..data.end).step_by(probe_stride as usize));
+                pages += u64::from(data.len());
             }
         }
-        Ok(Peek { dirty, suspects: Suspects { chunks, ..suspects }, clean_scan })
+        let changed = self.comparer().map_or(0, |it| it.count_dirty(&self.ram, &probes));
+        let suspects = Suspects { chunks, pages, dirty: changed as u64 * u64::from(probe_stride) };
+        Ok(Peek { dirty, suspects, clean_scan })
     }
 
     /// Returns the dirty pages of `chunks`, to be queued in `round`. They count as clean from now on,
@@ -377,11 +385,7 @@ impl DirtyLog {
     }
 
     fn compare(&self, chunks: &[Span]) -> Result<Vec<Span>, MemoryError> {
-        let mut dirty = Vec::new();
-        for &chunk in chunks {
-            dirty.extend(self.compared().dirty(&self.ram, chunk)?);
-        }
-        Ok(dirty)
+        if chunks.is_empty() { Ok(Vec::new()) } else { self.compared().dirty(&self.ram, chunks) }
     }
 
     /// Tracks compared `chunks` by page from now on, and gives the pages that were dirtied until then.

@@ -62,6 +62,9 @@ const HASHED_PER_SENT: u64 = 8;
 /// Comparing a chunk takes about as long as sending this many pages.
 const COMPARISON_COST_PAGES: u32 = 384;
 
+/// So many neighbouring chunks are planned alike, unless they are hot. It is as many as one scan takes.
+const STRETCH_CHUNKS: usize = 64;
+
 /// Sparse chunks are worth their scans once they have one in this many of the missing pages.
 const MISSING_PER_SPARSE: u64 = 16;
 
@@ -110,6 +113,8 @@ pub struct Precopy<'a> {
     sampler: Sampler,
     /// How long a dirty scan of all memory takes.
     scan: Duration,
+    /// How long all the workers would take to compare the suspects.
+    comparison: Duration,
     /// Later by any time that precopy has rested, which would falsify the policy's rates.
     began: Instant,
     round: Round,
@@ -124,6 +129,7 @@ pub struct Precopy<'a> {
 /// What a peek shows of one chunk.
 struct ChunkEstimate {
     planned: Planned,
+    is_armed: bool,
     /// How many of the chunk's pages the guest has dirtied: since it was sent, or else since
     /// precopy began.
     dirty: u32,
@@ -133,14 +139,27 @@ struct ChunkEstimate {
 }
 
 impl ChunkEstimate {
+    fn is_hot(&self) -> bool {
+        is_hot(self.dirty.into(), self.planned.chunk.len().into())
+    }
+
+    /// A nursery still sorts last.
+    fn set_heat(&mut self, heat: u32) {
+        self.heat = self.heat / CHUNK_PAGES * CHUNK_PAGES + heat;
+    }
+
     /// A peek samples too few pages to tell suspects apart, so each is taken to have their `mean` of
     /// dirty pages. That also keeps them in one order, round after round. In the finish they go first,
     /// since the switchover waits for the last of them, while the guest faults on the others.
     fn suspect(&mut self, mean: u32, is_finishing: bool) {
-        let nursery = self.heat / CHUNK_PAGES * CHUNK_PAGES;
-        self.heat = nursery + if is_finishing { 0 } else { heat_of(mean) };
+        self.set_heat(if is_finishing { 0 } else { heat_of(mean) });
         self.planned.pages = mean.max(COMPARISON_COST_PAGES);
     }
+}
+
+/// Memory is cold while under a quarter of its `pages` are `dirty`.
+fn is_hot(dirty: u64, pages: u64) -> bool {
+    dirty >= pages / 4
 }
 
 /// It is at least 1.
@@ -198,6 +217,7 @@ pub fn run(
         }),
         round: Round::FIRST,
         scan: Duration::MAX,
+        comparison: Duration::ZERO,
         began,
         round_began: (began, 0),
         pages_until_peek: 0,
@@ -295,7 +315,8 @@ impl Precopy<'_> {
                 }
                 let wait = match self.policy.tracking.is_finishing() {
                     // The finish sends few pages, and each moment by which it overruns costs the guest work.
-                    true => TICK.max(3 * began.elapsed()),
+                    // It cannot end before its comparison.
+                    true => TICK.max(3 * began.elapsed()).max(self.comparison.mul_f64(crate::cpus::x("fin", 0.5))),
                     // Peeks made only to report progress may take at most 2% of the time.
                     false => LONGEST_WAIT.max(50 * began.elapsed()),
                 };
@@ -335,16 +356,19 @@ impl Precopy<'_> {
         let mut chunks: Vec<_> =
             self.outbox.all().split(CHUNK_PAGES).map(|it| self.estimate(it, &stale)).collect();
         let dirty = chunks.iter().map(|it| u64::from(it.dirty)).sum::<u64>() + suspects.dirty;
+        let hot = chunks.iter().filter(|it| it.is_hot()).map(|it| u64::from(it.dirty)).sum::<u64>()
+            + if is_hot(suspects.dirty, suspects.pages) { suspects.dirty } else { 0 };
+        if crate::cpus::x("smooth", 1.0) == 1.0 { chunks.chunks_mut(STRETCH_CHUNKS).for_each(level_cold_chunks); }
         for suspect in &suspects.chunks {
             let mean = narrow(suspects.dirty / suspects.chunks.len() as u64);
             chunks[suspect.chunk()].suspect(mean, self.policy.tracking.is_finishing());
         }
         let comparer = self.outbox.comparer();
         let comparing = comparer.map(|it| it.time_for(suspects.pages)).unwrap_or_default();
-        // Peek less often after the first round: rounds of deltas are CPU-bound, and peeks take
-        // CPU.
+        // Peeks take CPU time. The first round cannot end before it comes to hot memory, and rounds of
+        // deltas are CPU-bound.
         self.pages_until_peek = if round == Round::FIRST {
-            missing.saturating_sub(16 * dirty) / 4
+            if crate::cpus::x("peeks", 1.0) == 1.0 { missing.saturating_sub(16 * hot) / 4 } else { missing.saturating_sub(16 * dirty) / 4 }
         } else {
             missing / 3
         };
@@ -352,10 +376,11 @@ impl Precopy<'_> {
             .outbox
             .reorder(|chunk| (chunks[chunk.chunk()].heat, chunks[chunk.chunk()].planned));
         let cold_left = round == Round::FIRST
-            && coldest.is_some_and(|it| chunks[it.chunk()].dirty < it.len() / 4);
+            && coldest.is_some_and(|it| !chunks[it.chunk()].is_hot());
         let workers = self.outbox.seat.supply().budget;
         // The other workers send.
-        self.outbox.limit_comparisons(narrow(workers * 3 / 4));
+        self.outbox.limit_comparisons(narrow(workers * crate::cpus::x("cmpq", 3.0) as usize / 4));
+        self.comparison = comparing / narrow::<u32, _>(workers);
         let stats = PrecopyStats {
             elapsed,
             sent,
@@ -368,7 +393,7 @@ impl Precopy<'_> {
             writes: self.sampler.writes(),
             scan: self.scan,
             clean_scan,
-            comparison: comparing / narrow::<u32, _>(workers),
+            comparison: self.comparison,
             rtt: self.flow.min_rtt(),
             path_rate: self
                 .flow
@@ -390,7 +415,7 @@ impl Precopy<'_> {
             true => self.policy.decide_within(parameters, stats),
             false => self.policy.decide(stats),
         };
-        self.advise();
+        self.advise((round == Round::FIRST).then_some(missing));
         if !cold_left && self.policy.is_hot() {
             self.flow.set_converging(true);
             self.outbox.seat.promote(Rank::Converging);
@@ -488,10 +513,10 @@ impl Precopy<'_> {
         }
     }
 
-    /// Tells the dirty log which chunks to compare.
-    fn advise(&self) {
+    /// Tells the dirty log which chunks to compare. In the first round that goes by the `missing` pages.
+    fn advise(&self, missing: Option<u64>) {
         let (tracking, chunks) = (&self.policy.tracking, self.outbox.all().split(CHUNK_PAGES));
-        let is_hot = tracking.hot_spacing().map_or(Vec::new(), |spacing| {
+        let is_hot = tracking.hot_spacing(missing).map_or(Vec::new(), |spacing| {
             chunks.map(|chunk| self.sampler.is_amid_changes(chunk, narrow(spacing))).collect()
         });
         let spares_reads = tracking.spares_reads();
@@ -532,13 +557,13 @@ impl Precopy<'_> {
     }
 
     fn estimate(&self, chunk: Span, stale: &[u32]) -> ChunkEstimate {
-        let pages = stale[chunk.chunk()];
-        let dirty = match self.outbox.dirty_log().is_armed(chunk) {
+        let (pages, is_armed) = (stale[chunk.chunk()], self.outbox.dirty_log().is_armed(chunk));
+        let dirty = match is_armed {
             true => pages,
             false => narrow(floor((f64::from(pages) * self.sampler.dirty_share(chunk)).ceil())),
         };
         let heat = heat_of(dirty) + if self.sampler.is_nursery(chunk) { CHUNK_PAGES } else { 0 };
-        ChunkEstimate { planned: Planned { chunk, pages }, dirty, heat }
+        ChunkEstimate { planned: Planned { chunk, pages }, is_armed, dirty, heat }
     }
 
     fn end_round(&mut self) {
@@ -564,6 +589,18 @@ fn chunks_with(data: &[Span], all: Span) -> Vec<Span> {
     }
     merged.truncate(MAX_ALLOCATE_SPANS);
     merged
+}
+
+/// Gives the tracked chunks of a `stretch` that are not hot their mean of dirty pages, so that they stay
+/// neighbours in the plan, and one call scans them. Each call makes KVM start all its faults again.
+fn level_cold_chunks(stretch: &mut [ChunkEstimate]) {
+    let is_levelled = |it: &ChunkEstimate| it.is_armed && it.dirty > 0 && !it.is_hot();
+    let levelled = stretch.iter().filter(|it| is_levelled(it));
+    let (sum, count) = levelled.fold((0, 0), |(sum, count), it| (sum + it.dirty, count + 1));
+    for chunk in stretch.iter_mut().filter(|it| is_levelled(it)) {
+        chunk.planned.pages = sum / count;
+        chunk.set_heat(heat_of(sum / count));
+    }
 }
 
 /// Leaves the chunks that have only a few dirty pages to a later round, while those are a small part of

@@ -250,6 +250,13 @@ impl Workers {
         let (kind, body) = compressed.unwrap_or((Kind::Pages, plain));
         let bytes = HEADER_BYTES + body.len();
         self.on_encoded(batch, body.len());
+        {
+            static N: [[AtomicUsize; 3]; 8] = [const { [const { AtomicUsize::new(0) }; 3] }; 8];
+            static ALL: AtomicUsize = AtomicUsize::new(0);
+            let at = Level::all().position(|it| Some(it) == codec).map_or(0, |it| it + 1);
+            for (n, v) in N[at].iter().zip([1, batch.data_pages() as usize, body.len() >> 12]) { n.fetch_add(v, Relaxed); }
+            if ALL.fetch_add(1, Relaxed) % 500 == 0 { tracing::info!("FRAMES {N:?}"); }
+        }
         // Skip the pacer for a clean list, which is small and which the guest waits for.
         if batch.data_pages() > 0 {
             flow.await_turn(bytes, |wait| {
@@ -338,7 +345,7 @@ impl Workers {
 
     fn frame_bytes(&self) -> usize {
         let is_forced = self.dialer.host.forces_large_frames.load(Relaxed);
-        let bytes = self.window.lock().frame_bytes(self.dialer.flow.frame_bytes());
+        let bytes = self.window.lock().frame_bytes(self.dialer.flow.frame_bytes().max(1024 * crate::cpus::x("frame", 0.0) as usize));
         match if is_forced { LARGE_FRAME_BYTES } else { bytes } {
             LARGE_FRAME_BYTES.. if self.features.contains(LARGE_FRAMES) => LARGE_FRAME_BYTES,
             bytes => bytes.min(MAX_FRAME_BYTES),

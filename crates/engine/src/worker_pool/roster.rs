@@ -124,7 +124,7 @@ impl Roster {
     pub fn on_cores_counted(&mut self, idle: f64, used: f64) {
         // A worker also waits for locks, so it takes more than one to fill the last idle core.
         let cores = used + idle + (2.0 * idle).min(SURPLUS);
-        self.free_cores = cores.min(self.cores as f64);
+        self.free_cores = cores.max(crate::cpus::x("cores", 0.0)).min(self.cores as f64);
         self.is_used_up = 2.0 * used >= self.cores as f64 && 4.0 * idle < self.cores as f64;
     }
 

@@ -1,7 +1,7 @@
 //! Decides which chunks are *compared*, and when the dirty log goes over to tracking them by page.
 //!
 //! A page that is tracked costs the guest a fault or two when it is touched, 2 to 12 µs. A page that is
-//! compared costs the agent about 0.3 µs in each round, touched or not. So comparing pays for memory of
+//! compared costs the agent 0.5 to 1.5 µs in each round, touched or not. So comparing pays for memory of
 //! which more than about one page in [`PAGES_PER_FAULT`] is touched in a round, and ceases to pay as the
 //! rounds grow short. See journal/compared-chunks.md.
 
@@ -11,6 +11,10 @@ use super::PrecopyStats;
 
 /// Comparing this many pages costs about as much as the faults on one.
 const PAGES_PER_FAULT: u64 = 16;
+
+/// A sample shows that its page has changed, and not how often. So memory that has changed nearly all over is
+/// worth comparing, however little is left to send.
+const MIN_SPACING: u64 = 3;
 
 /// The guest's faults are counted over at least this many pages sent.
 const FAULT_WINDOW: u64 = 8192;
@@ -60,10 +64,16 @@ impl Tracking {
     }
 
     /// A chunk is worth comparing if the guest has changed one sampled page in this many around it. That
-    /// comes to one in [`PAGES_PER_FAULT`] by the end of the first round. `None` if no chunk is.
-    pub fn hot_spacing(&self) -> Option<u64> {
+    /// comes to one in [`PAGES_PER_FAULT`] in the time of a first round. `None` if no chunk is.
+    ///
+    /// In that round a chunk is spared faults only while the `missing` pages go, which half way is half of
+    /// them. So where all memory is as busy, its first chunks are compared and its last are not.
+    pub fn hot_spacing(&self, missing: Option<u64>) -> Option<u64> {
         let sent = self.latest.sent;
-        (PAGES_PER_FAULT * self.pass_pages.max(sent)).checked_div(sent).filter(|_| self.compares())
+        let missing = missing.filter(|_| crate::cpus::x("k", 1.0) > 0.0);
+        let pages = missing.map_or(self.pass_pages.max(sent), |missing| 2 * missing);
+        let spacing = (PAGES_PER_FAULT * pages).checked_div(sent).filter(|_| self.compares())?;
+        Some(spacing.max(MIN_SPACING))
     }
 
     /// Whether chunks that the guest only reads are worth comparing too. No sample shows reads, so this
@@ -78,7 +88,7 @@ impl Tracking {
     }
 
     fn compares(&self) -> bool {
-        self.finish.is_none()
+        self.finish.is_none() && self.latest.sent as f64 <= crate::cpus::x("upto", 1e9) * self.pass_pages as f64
     }
 
     /// Starts the finish once a round's comparison would outlast its sending, which takes `rest`.
@@ -115,8 +125,16 @@ mod tests {
 
     #[test]
     fn fewer_changed_samples_make_a_chunk_hot_early_in_the_first_round() {
-        let spacings = [0, 10, 100, 300].map(|windows| after(&[costs(windows, 0)]).hot_spacing());
+        let spacings = [0, 10, 100, 300].map(|windows| after(&[costs(windows, 0)]).hot_spacing(None));
         assert_eq!(spacings, [None, Some(160), Some(16), Some(16)]);
+    }
+
+    #[test]
+    fn a_chunk_that_goes_late_in_the_first_round_is_compared_only_if_it_is_far_busier() {
+        let spacing = |percent| {
+            after(&[costs(percent, 0)]).hot_spacing(Some(PASS - percent * FAULT_WINDOW)).unwrap()
+        };
+        assert_eq!([10, 50, 80, 100].map(spacing), [288, 32, 8, MIN_SPACING]);
     }
 
     #[test]
@@ -132,7 +150,7 @@ mod tests {
         assert!(!holds_up(tracking, 9, 40, 100) && tracking.spares_reads());
         assert!(holds_up(tracking, 10, 40, 30));
         assert!(!holds_up(tracking, 11, 2, 1), "the suspects have gone over to pages");
-        assert_eq!((tracking.hot_spacing(), tracking.spares_reads()), (None, false));
+        assert_eq!((tracking.hot_spacing(None), tracking.spares_reads()), (None, false));
         assert_eq!([12, 13].map(|round| holds_up(tracking, round, 40, 1)), [true, false]);
     }
 }
