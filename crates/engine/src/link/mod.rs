@@ -376,7 +376,7 @@ impl Flow {
 
     /// How long to wait before the next ping.
     pub fn ping_interval(&self) -> Duration {
-        self.with(|scheduler, _| scheduler.ping_interval(self.id))
+        self.with(|scheduler, now| scheduler.ping_interval(self.id, now))
     }
 
     /// The path's minimum RTT, or zero until that is known.

@@ -397,6 +397,13 @@ impl Path {
         self.verdict?.rate
     }
 
+    /// Bytes a second that the path is known to carry. Small moves end before a trial does, or cannot fill the
+    /// path in it, and then what it has lately delivered counts too.
+    pub fn proven_rate(&self) -> Option<f64> {
+        let delivered = self.estimator.rate().max(self.rate_alone().unwrap_or(0.0));
+        self.rate().filter(|_| !self.needs_trial).or((delivered > 0.0).then_some(delivered))
+    }
+
     pub fn is_delivering(&self, now: Instant) -> bool {
         self.acked_at.is_some_and(|at| now - at < SILENCE + 2 * self.estimator.min_rtt())
     }

@@ -154,6 +154,12 @@ impl Flow {
         !self.is_urgent && self.reservation.must_stop(now)
     }
 
+    /// Whether its handover has nothing to send and no link to clear, as while libvirt stops or resumes the guest.
+    fn only_awaits_vmm(&self, now: Instant) -> bool {
+        let is_clearing = now < self.path_reserved_until && self.cleared_at.is_none();
+        !(is_clearing || self.reservation.is_granted() || self.is_sending(LONG_LINGER, now))
+    }
+
     fn is_in_long_postcopy(&self, now: Instant) -> bool {
         // Pacing would lengthen a pause that was forecast on the cleared link.
         self.is_urgent && now >= self.brief_until && !self.reservation.is_cleared(now)
@@ -560,9 +566,10 @@ impl Scheduler {
         self.flows[&id].is_backlogged(BACKLOG_LINGER, now)
     }
 
-    pub fn ping_interval(&self, id: FlowId) -> Duration {
+    pub fn ping_interval(&self, id: FlowId, now: Instant) -> Duration {
         let (flow, path) = (&self.flows[&id], self.path_of(id));
-        let is_hurried = flow.is_urgent || flow.reservation.is_pending();
+        let is_hurried = flow.is_urgent && !flow.only_awaits_vmm(now);
+        let is_hurried = is_hurried || flow.reservation.is_pending();
         match is_hurried || path.needs_short_queues() && !flow.is_queued {
             true => (path.estimator.smoothed_rtt() / 2).clamp(MIN_PING_INTERVAL, MAX_PING_INTERVAL),
             false if flow.is_queued => QUEUED_PING_INTERVAL,
@@ -641,7 +648,7 @@ impl Scheduler {
     fn rate_beside_pause(&self, flow: &Flow, now: Instant) -> Option<f64> {
         let is_long = now >= flow.cleared_at?.max(flow.last_frame) + QUICK_PAUSE;
         self.paths[&flow.to]
-            .rate_alone()
+            .proven_rate()
             .filter(|_| is_long)
             .map(|it| (SHARE_BESIDE_PAUSE * it).max(1.0))
     }

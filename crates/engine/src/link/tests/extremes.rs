@@ -68,7 +68,7 @@ fn run(seed: u64) {
                 link.on_socket_queues(id, SocketQueues { qdisc, unacknowledged }, now);
             }
             _ => {
-                _ = (link.slack(id, bytes, now), link.ping_interval(id), link.demand(id, now));
+                _ = (link.slack(id, bytes, now), link.ping_interval(id, now), link.demand(id, now));
                 _ = (link.rate(id), link.is_held(id, now), link.path_of(id).frame_bytes());
             }
         }

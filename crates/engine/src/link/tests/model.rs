@@ -466,7 +466,9 @@ impl World<'_> {
         let elapsed = Duration::from_secs_f64(time - run.ping.sent_at);
         let migration = MigrationId(run.migration);
         match run.ping.pong_at {
-            None if elapsed >= self.nodes[plan.from].scheduler.ping_interval(id) || time == 0.0 => {
+            None if elapsed >= self.nodes[plan.from].scheduler.ping_interval(id, now)
+                || time == 0.0 =>
+            {
                 let pong_at = Some(time + self.round_trip(plan));
                 let claim = self.nodes[plan.from].scheduler.claim(id, now);
                 self.nodes[plan.from].arbiter.on_claim(migration, claim);

@@ -286,6 +286,16 @@ fn other_moves_go_on_through_a_long_pause_and_make_no_queue() {
 }
 
 #[test]
+fn other_moves_go_on_through_the_pause_of_a_move_that_was_too_small_for_a_trial() {
+    for to in [1, 2] {
+        let small = Move { pause: 0.045, is_brief: true, ..Move::to(1).postcopy_from(0.04) };
+        let [paused, other] = run(&fleet(&[25.0, 40.0, 40.0], 0.1, vec![small, Move::to(to)]));
+        assert_below(paused.pause.unwrap().1, 0.001);
+        assert_above(other.gbit(0.06..0.08), 0.75 * 25.0);
+    }
+}
+
+#[test]
 fn a_copy_ahead_has_the_link_only_while_no_younger_move_wants_it_on_any_path() {
     for (cap, to) in [(None, 1), (None, 2), (Some(5.0), 2)] {
         let ahead = Move { is_background: true, cap, ..Move::to(1) };
