@@ -67,7 +67,7 @@ The drains of twelve domains have the same account, so their aims stay missed to
 
 ## What did not pay
 
-The branch `trial-strewn` has the switches. All but the first were single runs while the machine's own host was busy, so they show only that no large gain is there.
+Commit d06d0de0 has the switches. All but the first were single runs while the machine's own host was busy, so they show only that no large gain is there.
 
 | tried | |
 | --- | --- |

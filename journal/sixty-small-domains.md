@@ -51,7 +51,7 @@ A move's life, in mean ms, in the run of 8.7 s: 95 waiting for its order, 215 on
 | --- | --- |
 | 24 moves at once, ordered 20 ms apart, before these changes | 12.2 s\*, in three waves. We had guessed that the limit of twelve was the cause. |
 | All sixty at once | 41.7 s on a very busy host, and some moves failed. |
-| Others go on beside a pause at the rate that its path has lately delivered, if it has had no trial; and a pause that waits for its VMM pings every 4 ms, not every 0.3 | Within the noise, above. A small move ends before a trial does, so each pause can stop the link for 50 ms, but here the cores are the limit. The branch `pauses-beside-small-moves` has both. |
+| Others go on beside a pause at the rate that its path has lately delivered, if it has had no trial; and a pause that waits for its VMM pings every 4 ms, not every 0.3 | Within the noise, above. A small move ends before a trial does, so each pause can stop the link for 50 ms, but here the cores are the limit. Commit ebe5e401 has both. |
 | A guest that halts between its operations, so that sixty do not crowd the machine | It reset at its first interrupt, under this machine's KVM. |
 
 ## The pause of a domain with no local disk
