@@ -8,11 +8,14 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::Arc;
 
 use decant_sabotage::Sabotage;
 use decant_vmm::blocks::BLOCK_BYTES;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, fstatfs};
 use rustix::io::Errno;
+
+use super::huge_pages::HugePages;
 
 pub(super) const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -25,6 +28,8 @@ pub(crate) struct DirectFile {
     pub cached: File,
     /// Whether zeros must keep their space.
     is_preallocated: bool,
+    /// `None` for a file in memory, which has no segments.
+    huge_pages: Option<Arc<HugePages>>,
 }
 
 impl DirectFile {
@@ -37,7 +42,10 @@ impl DirectFile {
             _ if Sabotage::SeedReadsCache.is_on() && !is_written => cached.try_clone()?,
             direct => direct?,
         };
-        Ok(Self { direct, cached, is_preallocated: false })
+        let is_in_memory =
+            cached.metadata()?.is_file() && fstatfs(&cached)?.f_type == libc::TMPFS_MAGIC;
+        let huge_pages = (!is_in_memory).then(HugePages::shared);
+        Ok(Self { direct, cached, is_preallocated: false, huge_pages })
     }
 
     /// Gives the first `bytes` their space for good, if the file system can.
@@ -58,6 +66,18 @@ impl DirectFile {
                 Ok(())
             });
         }
+        let bytes = into.len();
+        let read = |blocks: &mut [u8]| {
+            self.read_aligned(offset, blocks).map(|()| into.copy_from_slice(blocks))
+        };
+        self.in_huge_page(bytes, read).unwrap_or_else(|| self.read_aligned(offset, into))
+    }
+
+    fn in_huge_page<T>(&self, bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> Option<T> {
+        self.huge_pages.as_ref()?.lend(bytes, work)
+    }
+
+    fn read_aligned(&self, offset: u64, into: &mut [u8]) -> io::Result<()> {
         let mut done = 0;
         while done < into.len() && done.is_multiple_of(BLOCK) {
             match self.direct.read_at(&mut into[done..], offset + done as u64) {
@@ -74,10 +94,15 @@ impl DirectFile {
     }
 
     pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        match is_aligned(offset, data) {
-            true => decant_memory::write_beside_others(&self.direct, data, offset),
-            false => self.cached.write_all_at(data, offset),
+        if !is_aligned(offset, data) {
+            return self.cached.write_all_at(data, offset);
         }
+        let write = |data: &[u8]| decant_memory::write_beside_others(&self.direct, data, offset);
+        let write_copy = |blocks: &mut [u8]| {
+            blocks.copy_from_slice(data);
+            write(blocks)
+        };
+        self.in_huge_page(data.len(), write_copy).unwrap_or_else(|| write(data))
     }
 
     pub fn zero(&self, range: Range<u64>) -> io::Result<()> {

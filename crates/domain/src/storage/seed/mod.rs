@@ -11,6 +11,7 @@
 pub(crate) mod destination;
 pub(crate) mod direct;
 pub(crate) mod error;
+mod huge_pages;
 pub(crate) mod layout;
 pub(crate) mod machine;
 #[cfg(test)]
