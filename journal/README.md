@@ -33,6 +33,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Local disks beside the engine](mirror.md): QEMU's mirror through the relay, and when it counts as whole.
 - [A flow of disk blocks](a-flow-of-blocks.md): its fence, its digests and the file's lock; and [a relay that answers the mirror's writes early](early-answers.md).
 - [Seeding a disk's copy](seeding.md): the bulk by the engine's streams, under a dirty bitmap.
+- [Requests that fit the disk](requests-that-fit-the-disk.md): their size, depth and segments, and a lock that was not the cause.
 - [A review of the replaced tests](replaced-tests.md): which had become weaker, and two faults that they hid.
 - [Which known issues are outside the fault model](what-stays-a-known-issue.md): one of six.
 - [Only a guest's owner may start it](one-owner.md): a mark that libvirt's hook heeds, and how a migration gets past it.
