@@ -13,7 +13,7 @@ Three machines gave the figures below. *Quiet* is that one, with Linux 6.18 and 
 | A frame is one request, and had 200 us of the path's rate. So a disk with few IOPS got 64 KiB at a time, which kept that rate low. | Requests grow to 512 KiB while either disk is busy two thirds of the time (`request_size.rs`). | Quiet, 8 GiB | 32.5, 38.6, 42.1 | 11.8, 14.4, 18.4; virsh 19.8 | 3.2 to 4.4 |
 | | | Throttled to 500 IOPS and 200 MB/s at one end, 512 MiB | 14.0, with the first try below | 3.8 at either end, of which 1 is fixed | 2.6 |
 | A copy ahead of qcow2 read the header and two tables before and after each span. Its passes hardly gained on the guest's writes. | One look after each batch, and threads share their readings (`tables.rs`). | Throttled to 3,600 IOPS and 1 GB/s, XFS, the comparison of 2 GiB | 32.0 | 3.9; raw 2.8 | 2.1 |
-| On ext4, a direct `pwrite` into a hole holds the file's lock until the disk answers. | Writes go by Linux AIO (`aio.rs`), and a busy source reads for every stream that has room. | Quiet, 8 GiB | 11.8, 14.4, 18.4 | **16.4, 23.3**, on another machine | 3.2 to 4.1 |
+| Suspected: on ext4, a direct `pwrite` into a hole holds the file's lock until the disk answers. | Writes go by Linux AIO (`aio.rs`), and a busy source reads for every stream that has room. | Quiet, 8 GiB | 11.8, 14.4, 18.4 | **16.4, 23.3**, on another machine | 3.2 to 4.1 |
 | | | Quiet, `fio` with 16 writes of 512 KiB | 1.35 GB/s | 2.0 GB/s | |
 | A request had a segment for each page. This virtio disk has no indirect descriptors, so its queue holds 254 segments: two requests. | Requests of 64 KiB and over are copied through huge pages, except on a tmpfs (`huge_pages.rs`). | Busy, 3 GiB | 3.8, 4.0 | 3.0, 3.3 | 2.2 to 2.4 |
 | | | Busy, `fio` | 2.4 to 2.6 GB/s | 2.8 to 3.6 GB/s | |
@@ -31,7 +31,8 @@ The first change also cut the CPU time on the quiet machine from 6.1 to 2.0 s a 
 ## Wrong guesses
 
 - **Large frames whenever the link is not the limit.** A throttled disk answers in bursts, each of which fills the sockets. So the link seemed full just when a batch was cut, and the drain still took 14 s.
-- **The lock is what is left.** It is real, and a test shows it on Debian's kernel. But the drain did not gain, since the disk's queue held only two requests anyway. The sign was there: the comparison, which writes nothing, was as slow as the copy, at 11.6 s against 3.6.
+- **The lock is what is left.** The drain did not gain, probably since the disk's queue held only two requests anyway. The sign was there: the comparison, which writes nothing, was as slow as the copy, at 11.6 s against 3.6.
+  **So AIO's gain is unproven.** Its only evidence is `fio`'s, whose two runs also wrote in different orders. Its test on Debian's 6.12 passes with a plain `pwrite` too, for a reason that was not found. Time the drain without it, and remove it if that is as fast.
 - **The busy machine would show the collapse.** Its jitter made the frames three times as long, and its kernel let 8 threads write into holes together.
 - **`fallocate` ahead,** as the bare copy does, was not built. It would fill the holes that zeros leave, and Linux 6.1 is thought to lock for such writes too.
 
