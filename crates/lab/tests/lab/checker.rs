@@ -141,7 +141,7 @@ fn a_copy_that_is_resumed_after_its_successor_ran_is_caught() {
         let release = ResolveVm { resume: true };
         eventually("the controller's answer", || {
             let answer = testbed.runtime.block_on(testbed.api.resolve_vm("vm", &release));
-            answer.is_ok() || answer.is_err_and(|it| it.to_string().contains("is stale"))
+            answer.is_ok() || answer.is_err_and(|it| it.to_string().contains("may be stale"))
         });
         let identity = testbed.trust.identity(&Principal::controller()).unwrap();
         let agent = AgentClient::new("a", testbed.host("a").address, identity.as_ref());
