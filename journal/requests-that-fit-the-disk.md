@@ -32,7 +32,7 @@ The first change also cut the CPU time on the quiet machine from 6.1 to 2.0 s a 
 
 - **Large frames whenever the link is not the limit.** A throttled disk answers in bursts, each of which fills the sockets. So the link seemed full just when a batch was cut, and the drain still took 14 s.
 - **The lock is what is left.** The drain did not gain, probably since the disk's queue held only two requests anyway. The sign was there: the comparison, which writes nothing, was as slow as the copy, at 11.6 s against 3.6.
-  **So AIO's gain is unproven.** Its only evidence is `fio`'s, whose two runs also wrote in different orders. Its test on Debian's 6.12 passes with a plain `pwrite` too, for a reason that was not found. Time the drain without it, and remove it if that is as fast.
+  **So AIO's gain is unproven.** Its only evidence is `fio`'s, whose two runs also wrote in different orders. A test of writes in flight, on Debian's 6.12, passed with a plain `pwrite` too, and was dropped. Time the drain without it, and remove it if that is as fast.
 - **The busy machine would show the collapse.** Its jitter made the frames three times as long, and its kernel let 8 threads write into holes together.
 - **`fallocate` ahead,** as the bare copy does, was not built. It would fill the holes that zeros leave, and Linux 6.1 is thought to lock for such writes too.
 

@@ -150,7 +150,7 @@ fn is_aligned(offset: u64, bytes: &[u8]) -> bool {
 }
 
 /// Lends that many zeros, at an aligned address.
-pub(super) fn with_aligned<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
+fn with_aligned<T>(bytes: usize, work: impl FnOnce(&mut [u8]) -> T) -> T {
     let mut buffer = vec![0; bytes + BLOCK];
     let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
     work(&mut buffer[start..][..bytes])

@@ -11,7 +11,6 @@ use std::time::Duration;
 use decant_vmm::blocks::{DiskReader, DiskWriter};
 use tempfile::TempDir;
 
-use super::direct::{BLOCK, DirectFile, with_aligned};
 use super::layout::{is_unused, lay_out, outline};
 use super::reader::Reader;
 use super::writer::Writer;
@@ -307,39 +306,5 @@ fn a_thin_volume_takes_only_its_data_unless_its_pool_shows_old_data_on_debians_k
             assert_eq!(all.iter().filter(|&&byte| byte != 0).count(), 8192, "{features}");
             assert_eq!(thin_volume(&open()).unwrap().unwrap().mapped_bytes, taken, "{features}");
         }
-    });
-}
-
-/// The file system under the copy's own is frozen, so no write returns.
-#[test]
-fn writes_into_an_ext4_files_holes_are_in_flight_together_on_debians_kernel() {
-    decant_nested::test("", || {
-        let home = Home(tempfile::tempdir_in("/dev/shm").unwrap());
-        home.run(
-            "modprobe -a crc32c_generic loop ext4; mkdir below above
-             make() { mkfs.ext4 -qF -b 4096 -O ^has_journal -E lazy_itable_init=0 $1 $2; }
-             make outer 64M; mount $(losetup -f --show outer) below
-             make below/inner 32M; losetup /dev/loop1 below/inner; mount /dev/loop1 above
-             truncate -s 9M above/copy",
-        );
-        let file = DirectFile::new(writable(&home.path("above/copy")), true).unwrap();
-        let write = |offset| with_aligned(BLOCK, |block| file.write(offset, block)).unwrap();
-        write(0);
-        home.run("sync; fsfreeze -f below");
-        let in_flight = || {
-            std::thread::sleep(Duration::from_millis(20));
-            let counts = fs::read_to_string("/sys/block/loop1/inflight").unwrap();
-            counts.split_whitespace().last().unwrap().parse::<u64>().unwrap()
-        };
-        let are_several = std::thread::scope(|scope| {
-            (1..=8).for_each(|mib| _ = scope.spawn(move || write(mib * MIB)));
-            // Two writes that reach the disk's queue together may become one.
-            let are_several = (0..1000).any(|_| in_flight() >= 4);
-            home.run("fsfreeze -u below");
-            are_several
-        });
-        drop(file);
-        home.run("umount above; losetup -d /dev/loop1; umount -l below");
-        assert!(are_several);
     });
 }
