@@ -177,8 +177,9 @@ impl Ledger {
             {
                 match is_elsewhere {
                     true => self.stand(Standing::Stale),
+                    // An operator may yet start the guest on its source. Its next move here then sets the copies aside.
                     false => {
-                        (self.arrival, self.copies) = Default::default();
+                        self.arrival = None;
                         self.note_half_copies(Vec::new());
                         self.take_in(true);
                     }
