@@ -184,3 +184,5 @@ Each was seen to fail on a planted fault. Nobody else has read them yet.
 | `files/move.py` | "Is stale" is believed of a guest that has printed nothing only if the destination's Resume had reached the relay. Before a power cut the relay holds that host's calls for up to 2 s, so a Resume that is next still comes. | "It may have run" is synced before Finish. |
 
 The step after `SET_AUTOSTART` found [K55](bug-k55-killed-while-autostart-is-lent.md).
+
+**`a_guest_that_outpaces_the_copy_waits_for_it_and_loses_no_write`** passed only if the mirror chose chunks of 64 KiB, since its guest writes 16 KiB a second. It now adds writes that outpace the link with any chunk, until the agent asks QEMU to block them. No second reader has checked it.

@@ -307,14 +307,24 @@ fn a_guest_that_outpaces_the_copy_waits_for_it_and_loses_no_write() {
         let seeded = seeded.recv_timeout(Duration::from_secs(120)).context("it is not seeded")?;
         // The guest uses only the first 4 KiB of each 64.
         let write = |chunk: u64| {
-            let (disk, kib) = ("/machine/peripheral/virtio-disk0/virtio-backend", chunk * 64 + 32);
-            format!("qemu-monitor-command web --hmp 'qemu-io -d {disk} \"write -P 1 {kib}k 4k\"'\n")
+            let (disk, kib) = ("/machine/peripheral/virtio-disk0/virtio-backend", chunk * 64 + 4);
+            format!(
+                "qemu-monitor-command web --hmp 'qemu-io -d {disk} \"write -P 1 {kib}k 60k\"'\n"
+            )
         };
-        let writes = String::from_iter((208..256).map(write));
-        rig.script("a", &format!("virsh -q <<'END'\n{writes}END"))?;
-        let slowed = table.relays[0].hold(After(Qmp("block-job-change")));
+        let make = |writes: String| rig.script("a", &format!("virsh -q <<'END'\n{writes}END"));
+        make((232..256).map(write).collect())?;
+        let slowed = table.relays[0].hold(Before(Qmp("block-job-change")));
         seeded.send(true)?;
-        slowed.recv_timeout(Duration::from_secs(120)).context("it is not slowed")?.send(true)?;
+        // The guest's own writes outpace the link only if the mirror has chosen large chunks.
+        let mut chunks = 0..232;
+        let slowed = loop {
+            make(write(chunks.next().context("it is not slowed")?))?;
+            if let Ok(slowed) = slowed.recv_timeout(Duration::from_millis(300)) {
+                break slowed;
+            }
+        };
+        slowed.send(true)?;
         let ended = rig.await_end(id)?;
         ensure!(ended.phase == Phase::Completed, "{ended:?}");
         guest.home = "b";
