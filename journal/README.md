@@ -88,6 +88,7 @@ One file for each key decision: the problem, the options with their numbers, the
 - [Where the processor time goes](cpu.md), and [the page path at 100 Gbit/s](page-path.md): what each change gained, and the bars that are missed.
 - [A domain's fixed costs](a-domains-fixed-costs.md): each step's time, QEMU's monitor, and two gains that were not safe.
 - [Sixty small domains](sixty-small-domains.md): why they left in waves, what bounds them now, and what a pause has of syncs and of commands for each disk.
+- [Speed at 3119ebcc](speed-at-3119ebcc.md): each aim beside its measurement, three changes in doubt, SP9, and the soaks with SK14.
 - [Where a drain's link idles](a-drains-idle-time.md): an account by the millisecond, a head start for the first domain, and three ways to fill gaps that did not pay.
 - [What trusting only contents costs](cost-of-safe-disks.md): the way back, and little else.
 

@@ -33,3 +33,5 @@ The controller then discards the held copy, which is right: that guest may have 
 **Test.** `owner/defined-in-doubt.sh disk` and `keys` failed before. `ran` and `empty` passed, and hold TC8's and TC9's promises. The model of recovery lets anyone define the guest on such a destination. It then found that a fleeting definition was withdrawn, and the blocker with it, before the mark was made.
 
 **Not tried.** A power cut in the few milliseconds in which the variables are written may leave a new time on old contents. They would then pass for written, once an operator has discarded the source's copy.
+
+**What that fix broke.** A doubt about copied disks now lasts until its verdict, and the verdict for this host forgot the copies. So if an operator started the guest on its source instead, its next move here was refused. The ledger now keeps them. `a_power_cut_just_after_the_resume_loses_no_write_and_bars_no_later_move` showed it.

@@ -5,6 +5,27 @@ The results page as it stood at 39a7c91, with every run of every commit that was
 Everything here is from **one machine** at a time, with hosts as network namespaces. [results-multi-host.md](#past-results) has separate machines.
 The first release's two machines were otherwise idle virtual ones with 32 vCPUs and 125 GiB, whose hosts have other tenants: a Xeon with VAES and Linux 7.3, and an older EPYC with Linux 6.18.
 
+## At the end of 0.4.0
+
+Twelve domains on an idle Zen 3, with *decant* as 0.4.0.
+
+| memory and link | mover | time, s | ratio | pause, ms | lost work, s |
+| --- | --- | --- | --- | --- | --- |
+| Random, 25 Gbit/s | decant | 10.01, 10.01, 10.23 | 1.23, 1.23, 1.26 | 68, 59, 79 | 0.55, 0.72, 0.43 |
+| | 0.3.0 | 9.91, 10.02, 10.25 | 1.22, 1.23, 1.27 | 61, 69, 57 | 0.45, 0.57, 0.37 |
+| | virsh | 12.04, 13.74, 13.79 | 1.48, 1.69, 1.70 | 356, 370, 358 | 1.08, 1.70, 0.99 |
+| Random, 100 Gbit/s | decant | 5.61, 6.05, 6.06 | 2.76, 2.97, 2.99 | 72, 71, 60 | 0.50, 0.31, 0.33 |
+| | 0.3.0 | 5.65, 5.67, 6.28† | 2.79, 2.79, 3.08 | 107, 100, 59 | 0.39, 0.28, 0.47 |
+| | virsh | 13.07, 13.27, 14.40 | 6.44, 6.51, 7.07 | 319, 323, 370 | 1.41, 1.20, 2.16 |
+| Real, 25 Gbit/s | decant | 7.90, 8.10, 8.76‡, 9.21† | 0.97, 0.99, 1.07, 1.13 | 68, 56, 70, 67 | 0.45, 0.40, 0.44, 0.32 |
+| | 0.3.0 | 7.20, 7.48, 7.60, 9.39† | 0.89, 0.92, 0.93, 1.16 | 61, 63, 64, 64 | 0.60, 0.61, 0.75, 0.53 |
+| | virsh | 12.73, 13.07, 13.85 | 1.56, 1.61, 1.70 | 338, 357, 338 | 1.28, 1.85, 1.54 |
+
+† One domain's move was started twice. The cause is not known. ‡ Under a profiler.
+
+**With real memory decant is about a tenth slower than 0.3.0, and its busiest guest loses a third less work.** It spends CPU time to spare that guest, and eight cores have none left over.
+At 100 Gbit/s its middle run is 7% slower, and the ranges overlap. The middle guest pauses for 46 to 56 ms, against 221 to 306 under virsh. [The journal](a-drain-of-real-memory.md) has the profile and the rooflines.
+
 ## During 0.4.0
 
 Twelve domains, on an idle Zen 3, before [the last work on real memory](a-drain-of-real-memory.md). virsh's rows are medians of three from an earlier day.

@@ -27,6 +27,23 @@ One run of each. A first run of decant's, on the cold machine, was cut off after
 **decant took 3.5 times the limit, and nothing was busy.** The tail is 1 s. The time goes at the start: half of the moves waited 33 s for the first ones, whose disks were copied at a third of the storage's rate.
 So the requests to the storage come first, and then how the disks of one move overlap with the RAM of another.
 
+### After, at 3119ebcc
+
+One run, while the machine's own host was busy: its vCPUs waited about 120 s in all, against 21 above. The storage needed 8.4 s.
+
+| moves, in s | half | 90% | the last |
+| --- | --- | --- | --- |
+| Started | 26.5 | 35.1 | 37.1 |
+| Paused | 33.4 | 37.0 | 37.8 |
+| Ended | 33.6 | 37.1 | **37.9** |
+| A pause, ms | 141 | 289 | 752 |
+
+Until 90% had ended, the link was 35% full, the source's cores 27%, a destination's 17%, and the storage 23%. The worst guest lost 25.8 s of work.
+A run with only the larger requests, on a host as busy, took 40.2 s, and its worst guest lost 18.5.
+
+**So the main job has hardly gained, at 3.1 times the limit, and its writing guests lose more.** The first four moves, three of them the writers', take 21 to 25 s for 7.6 GiB of disks, and the other eleven wait for their places.
+The last ones were last because they waited for those. Why the storage stays at a quarter of its rate was not traced. The bare copy has no small writes beside it, so the limit may be too low.
+
 ## A rollout of 400 hosts
 
 **The question that one machine cannot answer.** When 400 hosts each have a link and a processor of their own, what does a rollout wait for: the links, the processors, the spare memory, or the controller?
