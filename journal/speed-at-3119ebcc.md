@@ -42,3 +42,5 @@ At d34ccfb3, on fresh seeds, before the huge pages and two later fixes:
 | The seeds' soak, six seeds, 389 moves | No wrong block. Four seeds passed. |
 | Its seed 529137, QEMU 7.2 | A copy ahead was refused after a tenant's snapshot, which looks like R7-SK8. |
 | Its seed 587784, move 5.3 | **SK14.** A tenant grew a raw disk with `copy_on_read` on its destination, just after the move, and the guest still saw the old size. Whether that needs a move was not traced. |
+
+At 3119ebcc itself, six fresh seeds of the seeds' soak passed, with 144 moves, and the hostile guests caught each planted bug of compared chunks.
