@@ -22,3 +22,5 @@ Both together are a doubt, which a new reading settles while the guest runs. Mov
 **A wrong guess.** A write to a mapped page that is already writable sets no time at all. So a file that has a writer as it is hashed stays in doubt until it has been read with none.
 
 **Test.** `disks/base-opened-in-a-move.sh` with `touch` and `map`, on each host, and the tests of `vmm/src/disks/hashed.rs`.
+
+**Still open on a tmpfs.** An outside test of the fix read a base through a mapping just before the pause, and then wrote to it. On a tmpfs that went unnoticed, and on ext4 it was caught. No fix was tried, and it has no test here.
